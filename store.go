@@ -1,6 +1,7 @@
 package tailrace
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -32,6 +33,8 @@ type Store struct {
 	// AssumeDurable lets [Initialize] accept MinIO, SeaweedFS or versitygw, as --assume-durable-store does.
 	// Set it only if their data is mounted with -o sync,dirsync, or if a power loss may lose writes.
 	AssumeDurable bool
+	// InitialFeatureVersion is that of the cluster that [Initialize] creates. Zero selects the newest.
+	InitialFeatureVersion uint64
 }
 
 func (s Store) open(ctx context.Context, logger *slog.Logger) (objectstore.Backend, error) {
@@ -49,6 +52,10 @@ func Initialize(ctx context.Context, store Store) error {
 	identity, err := cluster.NewIdentity(cluster.DefaultSegmentSize)
 	if err != nil {
 		return err
+	}
+	identity.InitialSettings.FeatureVersion = cmp.Or(store.InitialFeatureVersion, command.FeatureVersion)
+	if err := command.CheckServingVersion(identity.InitialSettings.FeatureVersion); err != nil {
+		return fmt.Errorf("Store.InitialFeatureVersion %w", err)
 	}
 	identity.InitialSettings.RecoveryWindow = command.DefaultRecoveryWindow
 	bucket, err := store.open(ctx, slog.Default())

@@ -93,13 +93,15 @@ func (l *loader) loadContents(ctx context.Context, source state.Contents) error 
 	return l.printSummary(summary, revision)
 }
 
-// selectSettings gives the new cluster the source's settings, as changed by the flags.
+// selectSettings gives the new cluster the source's settings at the newest feature version, as changed by the flags.
 func (l *loader) selectSettings(sourceSettings command.Settings) error {
 	update, err := l.settings.buildUpdate()
 	if err != nil {
 		return err
 	}
-	l.options.Identity.InitialSettings = update.ApplyTo(sourceSettings)
+	settings := sourceSettings
+	settings.FeatureVersion = command.FeatureVersion
+	l.options.Identity.InitialSettings = update.ApplyTo(settings)
 	if version := l.options.Identity.InitialSettings.FeatureVersion; l.keepsFeatureVersion && version < sourceSettings.FeatureVersion {
 		return fmt.Errorf("--feature-version cannot be lowered from the source's %d to %d", sourceSettings.FeatureVersion, version)
 	}

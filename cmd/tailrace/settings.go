@@ -55,12 +55,11 @@ func writeSettings(writer io.Writer, settings command.Settings) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "auto-compaction\t%t\nhistory-retention\t%v\nhistory-size\t%s\nquota\t%s\nfeature-version\t%d\n",
 		settings.AutoCompaction, settings.HistoryRetention, formatSize(settings.HistoryBytes), formatSize(settings.QuotaBytes), settings.FeatureVersion)
-	if limits := settings.WorkLimits.WithDefaults(); settings.FeatureVersion >= command.FeatureBoundedApply {
-		fmt.Fprintf(table, "max-command-keys\t%d\nmax-command-size\t%s\nmax-entry-keys\t%d\nmax-entry-size\t%s\nmax-key-size\t%s\n",
-			limits.CommandKeys, formatSize(limits.CommandBytes), limits.EntryKeys, formatSize(limits.EntryBytes), formatSize(limits.KeyBytes))
-		fmt.Fprintf(table, "max-txn-ops\t%d\nmax-request-bytes\t%s\n", limits.TxnOperations, formatSize(limits.RequestBytes))
-		fmt.Fprintf(table, "recovery-window\t%v\n", settings.RecoveryWindow)
-	}
+	limits := settings.WorkLimits.WithDefaults()
+	fmt.Fprintf(table, "max-command-keys\t%d\nmax-command-size\t%s\nmax-entry-keys\t%d\nmax-entry-size\t%s\nmax-key-size\t%s\n",
+		limits.CommandKeys, formatSize(limits.CommandBytes), limits.EntryKeys, formatSize(limits.EntryBytes), formatSize(limits.KeyBytes))
+	fmt.Fprintf(table, "max-txn-ops\t%d\nmax-request-bytes\t%s\n", limits.TxnOperations, formatSize(limits.RequestBytes))
+	fmt.Fprintf(table, "recovery-window\t%v\n", settings.RecoveryWindow)
 	if settings.ClusterName != "" {
 		fmt.Fprintf(table, "cluster-name\t%s\n", settings.ClusterName)
 	}

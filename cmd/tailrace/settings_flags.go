@@ -53,7 +53,7 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 	f.userRates.parseLimit, f.prefixQuotas.parseLimit = parseRate, parseByteCount
 	flags.Var(&f.userRates, "user-rate", "calls per second of a user over all members, as `USER=RATE`; 0 removes the limit; may be repeated")
 	flags.Var(&f.prefixQuotas, "prefix-quota", "size of the keys, values and history under a prefix, as `PREFIX=SIZE`; 0 removes the quota; may be repeated")
-	flags.Uint64Var(&v.FeatureVersion, "feature-version", v.FeatureVersion, "`version` of the apply rules; raise it only once all members are upgraded")
+	flags.Uint64Var(&v.FeatureVersion, "feature-version", v.FeatureVersion, "`version` of the apply rules; members that lack it cannot join, and it cannot be lowered")
 	return f
 }
 
@@ -79,23 +79,21 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 			proto.Merge(update, field)
 		}
 	}
-	// The default window of a new cluster applies unless its feature version has none.
-	if f.flags.Changed("recovery-window") || f.values.RecoveryWindow != 0 && f.values.FeatureVersion >= command.FeatureBoundedApply {
+	// The default window of a new cluster is not in command.DefaultSettings.
+	if f.flags.Changed("recovery-window") || f.values.RecoveryWindow != 0 {
 		update.RecoveryWindowNanoseconds = new(f.values.RecoveryWindow.Nanoseconds())
 	}
-	switch settings := update.ApplyTo(command.DefaultSettings()); {
+	settings := update.ApplyTo(command.DefaultSettings())
+	if err := command.CheckServingVersion(settings.FeatureVersion); err != nil {
+		return nil, fmt.Errorf("--feature-version %w", err)
+	}
+	switch {
 	case settings.RecoveryWindow < 0:
 		return nil, fmt.Errorf("--recovery-window must not be negative, but is %v", settings.RecoveryWindow)
-	case settings.RecoveryWindow != 0 && settings.FeatureVersion < command.FeatureBoundedApply:
-		return nil, fmt.Errorf("--recovery-window needs --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
 	case settings.HistoryRetention < 0:
 		return nil, fmt.Errorf("--history-retention must not be negative, but is %v", settings.HistoryRetention)
 	case settings.QuotaBytes == 0:
 		return nil, fmt.Errorf("--quota must be positive, not %d", settings.QuotaBytes)
-	case settings.FeatureVersion < 1 || settings.FeatureVersion > command.FeatureVersion:
-		return nil, fmt.Errorf("--feature-version must be from 1 to %d in this release, not %d", command.FeatureVersion, settings.FeatureVersion)
-	case settings.FeatureVersion < command.FeatureBoundedApply && settings.WorkLimits != command.WorkLimits{}:
-		return nil, fmt.Errorf("the --max-command, --max-entry, --max-txn-ops, --max-request-bytes and --max-key-size flags need --feature-version %d, not %d", command.FeatureBoundedApply, settings.FeatureVersion)
 	default:
 		return update, cmp.Or(settings.WorkLimits.Validate(), settings.ValidateClientLimits(), settings.ValidateClusterName())
 	}

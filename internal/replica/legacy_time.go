@@ -70,7 +70,7 @@ func (c *timeCorrector) checkDate(ctx context.Context) {
 		// If the store's date is the wrong one, it is no bound for the request IDs that were evicted untracked.
 		c.aheadSince = max(storeTime, hostTime.UnixMilli())
 	}
-	if c.checkCount >= dateCheckCount && c.machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
+	if c.checkCount >= dateCheckCount {
 		c.config.Logger.Warn("correcting the log's date, which is ahead of the store's", "lead", lead)
 		correction := command.TimeCorrection{Offset: c.machine.LogTime() - storeTime, AheadSince: c.aheadSince}
 		_, _ = c.Propose(ctx, command.Command{TimeCorrection: &correction}) // The next check retries.

@@ -73,13 +73,8 @@ func (m *Machine) IsLogTimeStalled(timestamp int64) bool {
 // Date returns the date of the last applied entry, in Unix milliseconds.
 func (m *Machine) Date() int64 { return m.committed.Load().getDate() }
 
-// GetManifestBounds returns Revision and Date, or zeros while manifests have the format of release 0.1.2.
-func (m *Machine) GetManifestBounds() (revision, date int64) {
-	if m.Settings().FeatureVersion < command.FeatureBoundedApply {
-		return 0, 0
-	}
-	return m.Revision(), m.Date()
-}
+// GetManifestBounds returns Revision and Date.
+func (m *Machine) GetManifestBounds() (revision, date int64) { return m.Revision(), m.Date() }
 
 // advanceDate moves log time and the date to entry.
 func (a *applier) advanceDate(entry *Entry) {

@@ -46,11 +46,12 @@ func (a *applier) migrateState(newVersion uint64) error {
 	return nil
 }
 
-func migrateContents(summary Summary, newVersion uint64) Summary {
-	for m := range selectMigrations(summary.Settings.FeatureVersion, newVersion) {
+// Migrate returns the summary with the data that Create stores at newVersion.
+func (s Summary) Migrate(newVersion uint64) Summary {
+	for m := range selectMigrations(s.Settings.FeatureVersion, newVersion) {
 		if m.migrateContents != nil {
-			m.migrateContents(&summary)
+			m.migrateContents(&s)
 		}
 	}
-	return summary
+	return s
 }

@@ -29,7 +29,7 @@ func Create(options Options, seed Seed, contents Contents) error {
 	if err := options.validate(); err != nil {
 		return err
 	}
-	summary := migrateContents(contents.GetSummary(), options.InitialSettings.FeatureVersion)
+	summary := contents.GetSummary().Migrate(options.InitialSettings.FeatureVersion)
 	return mvcc.Load(options.toStoreOptions(), seed.Revision, func(loader *mvcc.Loader) error {
 		if seed.Revision == summary.Revision {
 			loader.AcceptKeysAtRevision() // Mirror.HideSeedRevision follows.

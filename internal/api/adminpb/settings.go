@@ -16,14 +16,12 @@ func NewSettings(settings command.Settings) *Settings {
 		HistoryRetentionNanoseconds: new(settings.HistoryRetention.Nanoseconds()),
 		HistoryBytes:                &settings.HistoryBytes, QuotaBytes: &settings.QuotaBytes,
 	}
-	if settings.FeatureVersion >= command.FeatureBoundedApply {
-		limits := &settings.WorkLimits
-		message.MaxCommandKeys, message.MaxCommandBytes = &limits.CommandKeys, &limits.CommandBytes
-		message.MaxEntryKeys, message.MaxEntryBytes = &limits.EntryKeys, &limits.EntryBytes
-		message.MaxKeyBytes, message.MaxTxnOps, message.MaxRequestBytes = &limits.KeyBytes, &limits.TxnOperations, &limits.RequestBytes
-		message.RecoveryWindowNanoseconds = new(settings.RecoveryWindow.Nanoseconds())
-		message.UserRates, message.PrefixQuotas = settings.UserRates.ToMap(), settings.PrefixQuotas.ToMap()
-	}
+	limits := &settings.WorkLimits
+	message.MaxCommandKeys, message.MaxCommandBytes = &limits.CommandKeys, &limits.CommandBytes
+	message.MaxEntryKeys, message.MaxEntryBytes = &limits.EntryKeys, &limits.EntryBytes
+	message.MaxKeyBytes, message.MaxTxnOps, message.MaxRequestBytes = &limits.KeyBytes, &limits.TxnOperations, &limits.RequestBytes
+	message.RecoveryWindowNanoseconds = new(settings.RecoveryWindow.Nanoseconds())
+	message.UserRates, message.PrefixQuotas = settings.UserRates.ToMap(), settings.PrefixQuotas.ToMap()
 	if settings.FeatureVersion >= command.FeatureClusterName {
 		message.ClusterName = &settings.ClusterName
 	}

@@ -14,7 +14,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -106,9 +105,7 @@ func createState(ctx context.Context, options Options, revision int64, source st
 		Directory: filepath.Join(options.Directory, "state"), CacheSize: cacheSize,
 	}
 	summary := source.GetSummary()
-	if !options.hasStrictApply() {
-		summary.Auth = summary.Auth.OmitCredentialDates()
-	} else if options.Identity.InitialSettings.FeatureVersion < command.FeatureAgeClock {
+	if options.Identity.InitialSettings.FeatureVersion < command.FeatureAgeClock {
 		summary.Auth = summary.Auth.LimitDisputedDates(logTime)
 	}
 	source = summaryOverride{source, summary}
@@ -134,15 +131,11 @@ func verifyState(ctx context.Context, options Options, source state.Contents, ma
 		return fmt.Errorf("read the loaded state as the root user: %w", err)
 	}
 	defer loaded.Close()
-	if err := compareContents(source, trackProgress(ctx, loaded, options.Logger, "comparing keys with the source")); err != nil || options.Verify == nil {
+	expected := summaryOverride{source, source.GetSummary().Migrate(options.Identity.InitialSettings.FeatureVersion)}
+	if err := compareContents(expected, trackProgress(ctx, loaded, options.Logger, "comparing keys with the source")); err != nil || options.Verify == nil {
 		return err
 	}
 	return options.Verify(ctx, loaded)
-}
-
-// hasStrictApply reports whether the new cluster excludes members that lack File.KeyTag and Identity.IsSeeded.
-func (o Options) hasStrictApply() bool {
-	return o.Identity.InitialSettings.FeatureVersion >= command.FeatureStrictApply
 }
 
 func (o Options) newRetryingStore(store objectstore.Store) retry.Store {
@@ -153,9 +146,7 @@ func (o Options) newRetryingStore(store objectstore.Store) retry.Store {
 type seedUpload struct {
 	checkpoint *checkpoint.SeedUpload
 	store      retry.Store
-	// needsMarker is set if a member may be of a release that ignores Identity.IsSeeded.
-	needsMarker bool
-	progress    *progress
+	progress   *progress
 }
 
 func newSeedUpload(options Options, reserved *reservedStore, machine *state.Machine) *seedUpload {
@@ -166,7 +157,6 @@ func newSeedUpload(options Options, reserved *reservedStore, machine *state.Mach
 		WriteSnapshot: machine.Checkpoint, GetRevisionAndDate: machine.GetManifestBounds,
 		ValidateFile: func(path string) error { return mvcc.ValidateFile(vfs.Default, path) },
 	})}
-	upload.needsMarker = !options.hasStrictApply()
 	upload.checkpoint.SetKeyTag(reserved.keyTag)
 	return upload
 }
@@ -183,8 +173,5 @@ func (u *seedUpload) publish(ctx context.Context) error {
 	if _, err := u.checkpoint.Publish(ctx); err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
-	if !u.needsMarker {
-		return nil
-	}
-	return retention.RetireFirstSegment(ctx, u.store)
+	return nil
 }

@@ -34,7 +34,7 @@ func (c *measuredContents) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 // fitRequestLimit raises a limit that nobody has chosen, so that every loaded value can be written again.
 func fitRequestLimit(settings *command.Settings, largestBytes int64, logger *slog.Logger) {
 	limits := &settings.WorkLimits
-	if largestBytes > limits.GetRequestBytes() && limits.RequestBytes == 0 && settings.FeatureVersion >= command.FeatureBoundedApply {
+	if largestBytes > limits.GetRequestBytes() && limits.RequestBytes == 0 {
 		limits.RequestBytes = min(largestBytes+txnOverheadBytes, command.MaxRequestBytesLimit)
 		logger.Info("raised --max-request-bytes for the largest value", "max_request_bytes", limits.RequestBytes)
 	}

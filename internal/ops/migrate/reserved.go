@@ -22,11 +22,11 @@ var (
 // reservedStore is the store of a loader. Each attempt of a mutation first checks the reservation.
 //
 // A request can still take effect long after its check, when the prefix may hold another cluster.
-// So a loader also never overwrites, and from feature version 4 has keyTag in the keys of its chunks.
+// So a loader also never overwrites, and has keyTag in the keys of its chunks.
 type reservedStore struct {
 	objectstore.Store
 	reservation cluster.Reservation
-	// keyTag, unless it is empty, is in the keys that no other cluster uses.
+	// keyTag is in the keys that no other cluster uses.
 	keyTag string
 	// cancel ends the current runGuarded.
 	cancel context.CancelCauseFunc
@@ -39,10 +39,7 @@ type reservedStore struct {
 }
 
 func reserveStore(ctx context.Context, options Options, policy cluster.StartPolicy) (*reservedStore, error) {
-	keyTag := ""
-	if options.hasStrictApply() {
-		keyTag = fmt.Sprintf("%016x-", options.Identity.ClusterID)
-	}
+	keyTag := fmt.Sprintf("%016x-", options.Identity.ClusterID)
 	reservation, err := cluster.ReservePrefix(ctx, options.Store, options.Identity.ClusterID, policy)
 	return &reservedStore{Store: options.Store, reservation: reservation, keyTag: keyTag, createdKeys: map[string]bool{}}, err
 }
@@ -103,7 +100,7 @@ func (s *reservedStore) Delete(ctx context.Context, keys ...string) error {
 
 // isSharedKey reports whether the prefix's next cluster may use key too.
 func (s *reservedStore) isSharedKey(key string) bool {
-	return s.keyTag == "" || !strings.Contains(key, s.keyTag)
+	return !strings.Contains(key, s.keyTag)
 }
 
 func (s *reservedStore) activatePrefix(ctx context.Context, options Options) error {

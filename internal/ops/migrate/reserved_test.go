@@ -20,7 +20,6 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -39,9 +38,8 @@ func (k singleKey) ScanKeys(visit func(*mvccpb.KeyValue) error) error {
 
 func (singleKey) ScanRequestIDs(func(id, record []byte) error) error { return nil }
 
-func loadKey(t *testing.T, store objectstore.Backend, key singleKey, featureVersion uint64) error {
+func loadKey(t *testing.T, store objectstore.Backend, key singleKey) error {
 	identity := testassert.RequireOK(cluster.NewIdentity(8))(t)
-	identity.InitialSettings.FeatureVersion = featureVersion
 	assert.NoError(t, cluster.CheckVacant(t.Context(), store))
 	_, err := migrate.Load(t.Context(), migrate.Options{
 		Store: store, Identity: identity, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
@@ -94,10 +92,10 @@ func TestDelayedPutOfLoadChangesNoObjectOfNextCluster(t *testing.T) {
 		err := loadKey(t, &delayingStore{Backend: bucket, delay: func(string) {
 			if putCount++; putCount == delayedIndex+1 {
 				deleteObjects(t, bucket)
-				assert.NoError(t, loadKey(t, bucket, "second", command.FeatureBoundedApply))
+				assert.NoError(t, loadKey(t, bucket, "second"))
 				expected = readObjects(t, bucket)
 			}
-		}}, "first", command.FeatureBoundedApply)
+		}}, "first")
 		if expected == nil {
 			require.NoError(t, err)
 			require.Greater(t, delayedIndex, 5)
@@ -112,7 +110,7 @@ func TestDelayedPutOfLoadChangesNoObjectOfNextCluster(t *testing.T) {
 }
 
 // checkLoadRetiresNothing empties and initialises the prefix during the first PUT under delayedPrefix, or during the activation.
-func checkLoadRetiresNothing(t *testing.T, target assert.TestingT, delayedPrefix string, featureVersion uint64) {
+func checkLoadRetiresNothing(t *testing.T, delayedPrefix string) {
 	bucket := teststore.Start(t, teststore.Devstore).Open(t, "s3://tailrace/prefix")
 	identity := testassert.RequireOK(cluster.NewIdentity(8))(t)
 	initialize := sync.OnceFunc(func() {
@@ -123,20 +121,19 @@ func checkLoadRetiresNothing(t *testing.T, target assert.TestingT, delayedPrefix
 		if strings.HasPrefix(key, delayedPrefix) || key == cluster.IdentityKey {
 			initialize()
 		}
-	}}, "key", featureVersion), "no longer reserved")
+	}}, "key"), "no longer reserved")
 	require.Equal(t, identity, testassert.RequireOK(cluster.Load(t.Context(), bucket))(t))
-	assert.Empty(target, testassert.RequireOK(bucket.List(t.Context(), "retired/", 0))(t))
+	assert.Empty(t, testassert.RequireOK(bucket.List(t.Context(), "retired/", 0))(t))
 }
 
 func TestLoadStopsInPrefixThatWasInitializedAgain(t *testing.T) {
 	t.Parallel()
-	checkLoadRetiresNothing(t, t, "checkpoints/", command.FeatureBoundedApply)
+	checkLoadRetiresNothing(t, "checkpoints/")
 }
 
 func TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster(t *testing.T) {
 	t.Parallel()
-	checkLoadRetiresNothing(t, t, "retired/", command.FeatureStrictApply)
-	checkLoadRetiresNothing(t, knownbug.ExpectFailure(t, "6.1", knownbug.Always), "retired/", command.FeatureBoundedApply)
+	checkLoadRetiresNothing(t, "retired/")
 }
 
 func openSource(t *testing.T, bucket objectstore.Backend) *replay.Source {
@@ -158,7 +155,7 @@ func TestDelayedActivationCreatesNoEmptyCluster(t *testing.T) {
 		if key == cluster.IdentityKey {
 			deleteObjects(t, bucket)
 		}
-	}}, "key", command.FeatureBoundedApply), cluster.ErrReservationLost)
+	}}, "key"), cluster.ErrReservationLost)
 	_, err := openState(t, bucket)
 	assert.ErrorContains(t, err, "no intact checkpoint")
 	assert.False(t, testassert.RequireOK((&inspect.Bucket{Source: openSource(t, bucket)}).Verify(t.Context(), t.TempDir()))(t).IsWhole)
@@ -167,7 +164,7 @@ func TestDelayedActivationCreatesNoEmptyCluster(t *testing.T) {
 func TestDelayedActivationDoesNotFailNextLoad(t *testing.T) {
 	t.Parallel()
 	bucket := teststore.Start(t, teststore.Devstore).Open(t, "s3://tailrace/prefix")
-	require.NoError(t, loadKey(t, bucket, "first", command.FeatureStrictApply))
+	require.NoError(t, loadKey(t, bucket, "first"))
 	identity := testassert.RequireOK(bucket.Get(t.Context(), cluster.IdentityKey))(t)
 	deleteObjects(t, bucket)
 	deliverActivation := sync.OnceFunc(func() { assert.NoError(t, bucket.Create(t.Context(), cluster.IdentityKey, identity)) })
@@ -175,7 +172,7 @@ func TestDelayedActivationDoesNotFailNextLoad(t *testing.T) {
 		if key != cluster.ReservationKey {
 			deliverActivation()
 		}
-	}}, "second", command.FeatureStrictApply))
+	}}, "second"))
 }
 
 // laggingStore estimates a time that is behind the host's.

@@ -88,18 +88,6 @@ func (s *State) LimitDisputedDates(date int64) *State {
 	return next.State
 }
 
-// OmitCredentialDates returns a copy that a cluster below feature version 4 can store.
-func (s *State) OmitCredentialDates() *State {
-	next := s.beginChange()
-	next.deletedUsers = newTable[string, int64]()
-	for name, account := range s.users.iterateRows() {
-		undated := *account
-		undated.credentialDate, undated.disputedDate, undated.isPasswordChanged = 0, 0, false
-		next.users.set(name, &undated)
-	}
-	return next.State
-}
-
 func hashUserName(name string) string {
 	digest := sha256.Sum256([]byte(name))
 	return string(digest[:8])

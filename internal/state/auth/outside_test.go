@@ -32,7 +32,6 @@ func TestCredentialDatesAreEncodedUnlessOmitted(t *testing.T) {
 		_, err := decoded.VerifyOutsideClaims(OutsideClaims{User: "alice", IssuedAt: time.Unix(issueSecond, 0)})
 		require.Equal(t, isValid, err == nil, issueSecond)
 	}
-	require.Equal(t, encodeState(buildState(0)), encodeState(dated.OmitCredentialDates()))
 }
 
 // applyDatedOperations also updates stored, and requires that it loads as the result.
@@ -78,7 +77,6 @@ func TestUserDeletionOutlastsRestartAndRestore(t *testing.T) {
 	addAlice := &Operation{Kind: UserAdd, User: "alice"}
 	deleted := applyDatedOperations(t, NewState(), map[string][]byte{}, addAlice, &Operation{Kind: UserDelete, User: "alice"})
 	require.EqualValues(t, 100_000, restoreFromEncoding(t, deleted).deletedUsers.get(hashUserName("alice")))
-	require.Zero(t, deleted.OmitCredentialDates().deletedUsers.countRows())
 	s := applyDatedOperations(t, restoreFromEncoding(t, deleted), map[string][]byte{}, &Operation{Kind: UserAdd, User: "bob"}, addAlice)
 	for name, isValid := range map[string]bool{"alice": false, "bob": true} {
 		_, err := s.VerifyOutsideClaims(OutsideClaims{User: name})

@@ -52,7 +52,7 @@ func (f requestFixture) restoreBackup() requestFixture {
 	export := testassert.RequireOK(f.Export(auth.Identity{}))(f.t)
 	defer export.Close()
 	var file bytes.Buffer
-	require.NoError(f.t, Write(&file, export))
+	require.NoError(f.t, writeAsRelease03(&file, export))
 	if f.Settings().FeatureVersion < command.FeatureStrictApply {
 		require.EqualValues(f.t, formatVersion, file.Bytes()[len(magic)])
 	}

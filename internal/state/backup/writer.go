@@ -23,7 +23,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state"
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 const (
@@ -46,15 +45,6 @@ const (
 	recordEnd
 )
 
-// getStoredSummary keeps a backup readable by every release that supports its feature version.
-func getStoredSummary(contents state.Contents) state.Summary {
-	summary := contents.GetSummary()
-	if summary.Settings.FeatureVersion < command.FeatureStrictApply {
-		summary.FutureRequests = nil
-	}
-	return summary
-}
-
 func selectFormatVersion(summary state.Summary) byte {
 	if summary.FutureRequests != nil {
 		return futureRequestsFormatVersion
@@ -64,10 +54,13 @@ func selectFormatVersion(summary state.Summary) byte {
 
 // Write streams contents to output in bounded memory.
 func Write(output io.Writer, contents state.Contents) error {
+	return writeWithHeader(output, append([]byte(magic), selectFormatVersion(contents.GetSummary())), contents)
+}
+
+func writeWithHeader(output io.Writer, header []byte, contents state.Contents) error {
 	buffered, checksum := bufio.NewWriterSize(output, writeBytes), sha256.New()
 	body := &countingWriter{output: io.MultiWriter(buffered, checksum)}
-	header := append([]byte(magic), selectFormatVersion(getStoredSummary(contents)))
-	if _, err := body.Write(appendFutureFrame(header, contents)); err != nil {
+	if _, err := body.Write(header); err != nil {
 		return err
 	}
 	// One goroutine leaves the other cores to clients.
@@ -102,7 +95,7 @@ func WriteRecords(output io.Writer, contents state.Contents) error {
 		_, err := output.Write(record)
 		return err
 	}
-	summary := getStoredSummary(contents)
+	summary := contents.GetSummary()
 	if err := writeRecord(recordSummary, summary.Encode); err != nil {
 		return err
 	}
