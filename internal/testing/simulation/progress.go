@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -73,17 +72,33 @@ func (w *simulatedCluster) waitForEachExpiry(ctx context.Context) {
 	ids := slices.Sorted(maps.Keys(w.oracle.reference.leases))
 	_ = scheduler.ForEach(ctx, w, len(ids), len(ids), func(ctx context.Context, index int) error {
 		// A delayed renewal starts a new timeout.
-		for id := ids[index]; w.oracle.reference.leases[id] != 0 && ctx.Err() == nil; {
-			position := w.oracle.reference.leases[id]
-			hasChanged := func(context.Context) bool { return w.oracle.reference.leases[id] != position }
-			if w.waitWithTimeout(ctx, w.computeExpiryTimeout(w.checker.leases.grantedTTLs[id]), propertyProgress, fmt.Sprintf("lease %d expired", id), hasChanged); !hasChanged(ctx) {
-				break
-			}
+		for id := ids[index]; w.oracle.reference.leases[id] != 0 && w.waitForExpiryOrRenewal(ctx, id); {
+			continue
 		}
 		return nil
 	})
 	// A delayed grant may have committed meanwhile.
 	w.waitWithTimeout(ctx, w.computeTotalExpiryTimeout(), propertyProgress, "all leases expired", func(context.Context) bool { return len(w.oracle.reference.leases) == 0 })
+}
+
+// waitForExpiryOrRenewal reports whether either came in time. Contention can stall the writes of
+// members without peer links even without a fault, and such a stall is an interruption of their timers.
+func (w *simulatedCluster) waitForExpiryOrRenewal(ctx context.Context, id int64) bool {
+	const minInterruption = time.Second
+	position, timeout := w.oracle.reference.leases[id], w.computeExpiryTimeout(w.checker.leases.grantedTTLs[id])
+	for deadline, interruptedUntil := w.Now()+timeout, w.Now(); w.Now() < deadline && w.Sleep(ctx, retryDelay) == nil; {
+		if w.oracle.reference.leases[id] != position {
+			return true
+		}
+		for _, m := range w.members {
+			if g := m.process.generation; g != nil && g.GetWriteStall() >= minInterruption {
+				deadline += min(g.GetWriteStall(), w.Now()-interruptedUntil)
+				interruptedUntil = w.Now()
+			}
+		}
+	}
+	w.failf(propertyProgress, "%v without faults or stalls passed before lease %d expired", timeout, id)
+	return false
 }
 
 // computeExpiryTimeout returns the bound of docs/leases.md, from a time at which all members serve.
