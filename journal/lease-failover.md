@@ -81,4 +81,17 @@ A renewal takes the timers' mutex twice more. A start logs one query, and one an
 
 ## Results
 
-RESULTS
+All runs shared a 32-core machine with other work, at a load average of 15 to 50.
+
+| Run | Release 0.3 | This design |
+|---|---|---|
+| Bursts on 100 Mbit/s, 140 leases | 16, 19 and 38 lost | None in 150 s, three runs. Writes still collapse, and `/readyz` now fails. |
+| One of seven members is paused for 25 s, 200 leases | 30 lost | None, three runs |
+| `BenchmarkMassExpiry`, three alternating runs: the last expiry | 10.9, 9.3 and 9.0 s | 11.5, 12.4 and 10.8 s. Each member waits for its rank before its turn. |
+| The same: write p99 | 231, 160 and 137 ms | 170, 203 and 127 ms |
+
+The stall timer and the failover period were not run separately.
+
+Of 10,800 fresh simulation seeds, none expired a lease early, and two exceeded the simulation's bound. Both were interruptions, which the manual excludes and the simulation did not.
+In seed 92001097 the renewer's writes stalled for 1.7 s after a fault; earlier, the first member to recover had expired the lease. In seed 93004857, seven unlinked members with 30 PUTs a second stalled each other.
+The checks now exclude the stalls that the log reports. Seed 658 found a fault that the date had hidden: one distant vacancy displaced all nearer ones, so a member reported 0 for new leases.

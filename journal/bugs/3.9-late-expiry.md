@@ -1,6 +1,6 @@
 # 3.9 Abandoned leases expired late or never
 
-Status: partly fixed; open for frequent restarts (two failed attempts), for about a million keys (one failed attempt) and for seeds 83006580, 84002058, 85002647 and 85006335 (one failed attempt each)
+Status: partly fixed; open for frequent restarts (two failed attempts) and for about a million keys (one failed attempt). The seeds below pass since the reconnect period [uses no date](../lease-failover.md), which also replaced the bounds and tests of restarts that this entry names
 
 ## Found by
 

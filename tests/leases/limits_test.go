@@ -9,7 +9,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -17,7 +16,6 @@ import (
 func TestRenewedLeaseSurvivesRefusedWritesDuringAnUpgrade(t *testing.T) {
 	const ttl = 5 * time.Second
 	ctx := startTest(t)
-	expected := knownbug.ExpectFailure(t, "3.7", knownbug.Intermittent)
 	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true, ProxyPeerLinks: true})
 	upgraded := cluster.Members[1]
 	upgraded.Upgrade()
@@ -38,7 +36,7 @@ func TestRenewedLeaseSurvivesRefusedWritesDuringAnUpgrade(t *testing.T) {
 	renewFor(2 * time.Second)
 	refuseWrites(t, cluster, nil)
 	renewFor(ttl)
-	assert.Equal(expected, 1, countKeys(ctx, t, client))
+	assert.Equal(t, 1, countKeys(ctx, t, client))
 }
 
 // clientv3 gives up one TTL after the last response.
@@ -59,7 +57,6 @@ func TestOutageJustShorterThanTheTTLEndsKeepAliveButNotTheLease(t *testing.T) {
 func TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease(t *testing.T) {
 	const ttl, downtime = 5 * time.Second, 15 * time.Second
 	ctx := startTest(t)
-	expected := knownbug.ExpectFailure(t, "3.19", knownbug.Intermittent)
 	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true})
 	upgraded := cluster.Members[1]
 	upgraded.Upgrade()
@@ -72,7 +69,7 @@ func TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease(t *testing.T) 
 		member.Restart()
 	}
 	time.Sleep(downtime - ttl)
-	assert.Equal(expected, 1, countKeys(ctx, t, upgraded.NewClient()))
+	assert.Equal(t, 1, countKeys(ctx, t, upgraded.NewClient()))
 }
 
 func TestOutageBeforeTheFirstRenewalEndsKeepAliveButNotTheLease(t *testing.T) {
@@ -89,4 +86,16 @@ func TestOutageBeforeTheFirstRenewalEndsKeepAliveButNotTheLease(t *testing.T) {
 	cluster.HealStore()
 	assert.Equal(t, 1, held.countClosed())
 	assert.Equal(t, 1, countKeys(ctx, t, cluster.NewClient()))
+}
+
+// The upgraded member logs an age query, which the other must apply as a no-op.
+func TestPreviousReleaseExpiresTheLeaseOfAnUpgradedMember(t *testing.T) {
+	const ttl = 15 * time.Second
+	ctx := startTest(t)
+	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true})
+	upgraded, start := cluster.Members[1], time.Now()
+	testassert.RequireOK(grantWithKey(ctx, upgraded.NewClient(), ttl))(t)
+	upgraded.Upgrade()
+	latest := time.Now().Add(ttl + maxGracePeriod + 3*time.Second)
+	assert.WithinRange(t, <-watchExpiries(ctx, upgraded.NewClient()), start.Add(ttl), latest)
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -25,8 +24,7 @@ func TestLeaseOutlastsStalledWritesOfAMajorityWithoutPeerLinks(t *testing.T) {
 
 func TestLeaseOutlastsStalledWritesBesideThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	expected := knownbug.ExpectFailure(t, "3.3", knownbug.Intermittent)
-	assert.NotEqualValues(expected, -1, readTTLAfterStalledWrites(t, true), "the lease expired during the stall")
+	assert.NotEqualValues(t, -1, readTTLAfterStalledWrites(t, true), "the lease expired during the stall")
 }
 
 // readTTLAfterStalledWrites renews a lease through two members that read the log without a lag, but whose claims
