@@ -32,8 +32,8 @@ func (r *failureRecorder) Errorf(format string, arguments ...any) {
 	r.firstFailure.CompareAndSwap(nil, new(fmt.Sprintf(format, arguments...)))
 }
 
-// ExpectFailure returns the target for the assertions that bugID, a row of the README's known
-// issues, breaks. Their failure is only logged. Assertions on t still fail the test.
+// ExpectFailure returns the target for the assertions that bugID, a file in journal/bugs,
+// breaks. Their failure is only logged. Assertions on t still fail the test.
 func ExpectFailure(t T, bugID string, frequency Frequency) assert.TestingT {
 	recorder := &failureRecorder{}
 	t.Cleanup(func() {
@@ -41,7 +41,7 @@ func ExpectFailure(t T, bugID string, frequency Frequency) assert.TestingT {
 		case failure != nil:
 			t.Logf("expected failure of known issue %s: %s", bugID, *failure)
 		case frequency == Always && !t.Skipped():
-			t.Errorf("known issue %s did not show: if it is fixed, remove this marker and its row in the README", bugID)
+			t.Errorf("known issue %s did not show: if it is fixed, remove this marker and its entry in the manual", bugID)
 		default:
 			t.Logf("known issue %s did not show in this run", bugID)
 		}
