@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
@@ -156,15 +155,11 @@ func (m *Manager) replayFrom(ctx context.Context, base checkpoint.Manifest, posi
 func (m *Manager) readEntries(ctx context.Context, firstPosition uint64, count int) ([]state.Entry, error) {
 	entries := make([]state.Entry, count)
 	err := scheduler.ForEach(ctx, m.config.Scheduler, count, count, func(ctx context.Context, index int) error {
-		position := firstPosition + uint64(index)
-		object, err := m.store.ReadObject(ctx, logformat.FormatKey(position))
-		if err != nil {
-			return err
+		object, err := m.logStore.ReadEntry(ctx, firstPosition+uint64(index))
+		if !object.IsDecoded() {
+			return cmp.Or(err, object.Cause)
 		}
-		entry, err := logformat.DecodeEntry(object, m.config.Identity.ClusterID, position)
-		if err == nil {
-			entries[index], err = m.config.DecodeEntry(entry)
-		}
+		entries[index], err = m.config.DecodeEntry(object.Entry)
 		return err
 	})
 	if err != nil {

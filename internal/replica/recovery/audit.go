@@ -9,7 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -25,61 +25,23 @@ const (
 	minComparedCount = 1 << 15
 )
 
-// entryCondition is what the store holds at a committed position.
-type entryCondition int
-
-const (
-	entryIntact entryCondition = iota
-	entryRetired
-	entryMissing
-	entryDamaged
-	// entryReplaced is another entry than the one that the member applied.
-	entryReplaced
-	// entryUnreadable is retry.ErrUnreadable, which is no evidence against the store or the member.
-	entryUnreadable
-)
-
-// examineEntry reads the object at a committed position.
-func (m *Manager) examineEntry(ctx context.Context, position uint64) (entryCondition, error) {
-	condition := entryMissing
-	object, err := m.store.ReadObject(ctx, logformat.FormatKey(position))
-	switch {
-	case err == nil:
-		switch entry, err := logformat.DecodeEntry(object, m.config.Identity.ClusterID, position); {
-		case err != nil:
-			condition = entryDamaged
-		case m.applied.isReplacedBy(entry):
-			condition = entryReplaced
-		default:
-			return entryIntact, nil
-		}
-	case errors.Is(err, retry.ErrUnreadable):
-		condition = entryUnreadable
-	case !errors.Is(err, objectstore.ErrNotFound):
-		return 0, err
+// examineEntry compares the object at a committed position with the entry that was applied there.
+func (m *Manager) examineEntry(ctx context.Context, position uint64) (logstore.Condition, error) {
+	checksum, isKnown := m.applied.getChecksum(position)
+	if !isKnown {
+		checksum = 0
 	}
-	if isRetired, err := m.isTruncatedAbove(ctx, position-1); err != nil || isRetired {
-		return entryRetired, err
-	}
-	return condition, nil
+	condition, _, err := m.logStore.AuditEntry(ctx, position, checksum)
+	return condition, err
 }
 
-// scanPositions visits the positions above basePosition that hold an object other than
-// an empty one, in order, until visit returns false.
-func (m *Manager) scanPositions(ctx context.Context, basePosition uint64, visit func(position uint64) bool) error {
-	return m.store.Scan(ctx, logformat.KeyPrefix, logformat.FormatKey(basePosition), func(object objectstore.ObjectInfo) bool {
-		position, isEntry := logformat.ParseKey(object.Key)
-		return !isEntry || object.Size == 0 || visit(position)
-	})
-}
-
-// listPositions returns those of scanPositions up to lastPosition.
+// listPositions returns the positions above basePosition, and up to lastPosition, that hold an object other than a tombstone.
 func (m *Manager) listPositions(ctx context.Context, basePosition, lastPosition uint64) (positions []uint64, err error) {
-	err = m.scanPositions(ctx, basePosition, func(position uint64) bool {
-		if position <= lastPosition {
-			positions = append(positions, position)
+	err = m.logStore.ScanPositions(ctx, basePosition+1, lastPosition, func(object logstore.ObjectInfo) bool {
+		if !object.IsTombstone() {
+			positions = append(positions, object.Position)
 		}
-		return position < lastPosition
+		return true
 	})
 	return positions, err
 }
@@ -87,8 +49,8 @@ func (m *Manager) listPositions(ctx context.Context, basePosition, lastPosition 
 // hasDataFrom reports whether a checkpoint or an entry of this cluster is at or above position.
 func (m *Manager) hasDataFrom(ctx context.Context, position uint64) (bool, error) {
 	hasEntry := false
-	err := m.scanPositions(ctx, position-1, func(listed uint64) bool {
-		hasEntry = m.isEntryOfCluster(ctx, listed)
+	err := m.logStore.ScanPositions(ctx, position, logstore.MaxPosition, func(object logstore.ObjectInfo) bool {
+		hasEntry = !object.IsTombstone() && isEntryOfCluster(ctx, m.logStore, object.Position)
 		return !hasEntry
 	})
 	if err != nil || hasEntry {
@@ -100,28 +62,28 @@ func (m *Manager) hasDataFrom(ctx context.Context, position uint64) (bool, error
 }
 
 func (m *Manager) newReplacedStop(position uint64) error {
-	return m.directory.newStop(stopUntilRepaired, logformat.FormatKey(position), "holds another entry than the one that this member applied")
+	return m.directory.newStop(stopUntilRepaired, logformat.FormatName(position), "holds another entry than the one that this member applied")
 }
 
 // checkAppliedEntry returns a stop if the store has lost its log from position on,
 // or holds another entry there. Otherwise it returns the condition of the entry.
-func (m *Manager) checkAppliedEntry(ctx context.Context, position uint64) (entryCondition, error) {
+func (m *Manager) checkAppliedEntry(ctx context.Context, position uint64) (logstore.Condition, error) {
 	condition, err := m.examineEntry(ctx, position)
-	if err != nil || condition == entryIntact || condition == entryRetired {
+	if err != nil || condition == logstore.EntryIntact || condition == logstore.EntryRetired {
 		return condition, err
 	}
-	if err := m.CheckIdentity(ctx); err != nil {
+	if err := m.logStore.CheckIdentity(ctx); err != nil {
 		return 0, err
 	}
-	if condition == entryReplaced {
+	if condition == logstore.EntryReplaced {
 		return 0, m.newReplacedStop(position)
 	}
-	if condition == entryMissing {
+	if condition == logstore.EntryMissing {
 		// Other members may have acknowledged later entries, so no checkpoint can repair this.
 		if hasData, err := m.hasDataFrom(ctx, position); err != nil {
 			return 0, err
 		} else if !hasData {
-			return 0, m.directory.newStop(stopUntilRepaired, logformat.FormatKey(position), "is missing with all later entries, but this member has applied it")
+			return 0, m.directory.newStop(stopUntilRepaired, logformat.FormatName(position), "is missing with all later entries, but this member has applied it")
 		}
 	}
 	return condition, nil
@@ -138,8 +100,8 @@ func (m *Manager) checkLocalState(ctx context.Context, statePosition uint64) err
 	if statePosition <= lastPosition {
 		return nil
 	}
-	// No checksum is known, so a listing tells as much as the object.
-	if objects, err := m.store.List(ctx, logformat.FormatKey(statePosition), 1); err != nil || len(objects) > 0 {
+	// No checksum is known, so a listing tells as much as the object, and a GET that hangs does not block the start.
+	if positions, err := m.listPositions(ctx, statePosition-1, statePosition); err != nil || len(positions) > 0 {
 		return err
 	}
 	_, err := m.checkAppliedEntry(ctx, statePosition)
@@ -163,11 +125,11 @@ func (m *Manager) findFirstComparedPosition(ctx context.Context, lastPosition ui
 			break
 		}
 	}
-	if isRetired, err := m.isTruncatedAbove(ctx, position-1); err != nil || !isRetired {
+	if isRetired, err := m.logStore.IsRetired(ctx, position); err != nil || !isRetired {
 		return position, err
 	}
-	retiredCount, err := retention.CountRetired(ctx, m.store)
-	return max(position, retiredCount*m.config.Identity.SegmentSize), err
+	firstPosition, err := m.logStore.FindFirstPosition(ctx)
+	return max(position, firstPosition), err
 }
 
 // checkAppliedEntries returns a stop if any recent entry differs from the one that was applied.
@@ -187,11 +149,11 @@ func (m *Manager) checkAppliedEntries(ctx context.Context) error {
 	})
 	return scheduler.ForEach(ctx, m.config.Scheduler, len(positions), replayWindow, func(ctx context.Context, index int) error {
 		condition, err := m.examineEntry(ctx, positions[index])
-		if condition == entryReplaced {
+		if condition == logstore.EntryReplaced {
 			return m.newReplacedStop(positions[index])
 		}
-		if condition == entryUnreadable {
-			return fmt.Errorf("%s: %w", logformat.FormatKey(positions[index]), retry.ErrUnreadable)
+		if condition == logstore.EntryUnreadable {
+			return fmt.Errorf("%s: %w", logformat.FormatName(positions[index]), retry.ErrUnreadable)
 		}
 		return err
 	})
@@ -203,7 +165,7 @@ func (m *Manager) checkRepaired(ctx context.Context, stop *StopError) error {
 	if stop.kind != stopUntilRepaired {
 		return stop
 	}
-	faultPosition, _ := logformat.ParseKey(stop.Cause.Key)
+	faultPosition, _ := logformat.ParseName(stop.Cause.Key)
 	for _, position := range []uint64{faultPosition, m.applied.getLastPosition()} {
 		if position == 0 {
 			continue
@@ -213,16 +175,16 @@ func (m *Manager) checkRepaired(ctx context.Context, stop *StopError) error {
 			return err
 		}
 		// An intact object in a retired segment may be one that this member wrote there.
-		if isRetired, err := m.isTruncatedAbove(ctx, position-1); err != nil {
+		if isRetired, err := m.logStore.IsRetired(ctx, position); err != nil {
 			return err
-		} else if isRetired || condition != entryIntact {
+		} else if isRetired || condition != logstore.EntryIntact {
 			return stop
 		}
 	}
 	if missingPosition, err := m.findUnrestorablePosition(ctx); err != nil {
 		return err
 	} else if missingPosition != 0 {
-		m.config.Logger.Error("the store still lacks an entry that this member has applied", "key", logformat.FormatKey(missingPosition))
+		m.config.Logger.Error("the store still lacks an entry that this member has applied", "key", logformat.FormatName(missingPosition))
 		return stop
 	}
 	if err := m.checkAppliedEntries(ctx); err != nil {
@@ -276,7 +238,7 @@ func (m *Manager) RecordEntries(entries []logformat.Entry) error {
 			return m.newReplacedStop(entry.Position)
 		}
 		if named := entry.Predecessor; named.Checksum != 0 && m.applied.isReplacedBy(logformat.Entry{Position: named.Position, Checksum: named.Checksum}) {
-			return m.directory.newStop(stopUntilRepaired, logformat.FormatKey(named.Position), "held another entry than the one that this member applied, according to "+logformat.FormatKey(entry.Position))
+			return m.directory.newStop(stopUntilRepaired, logformat.FormatName(named.Position), "held another entry than the one that this member applied, according to "+logformat.FormatName(entry.Position))
 		}
 		m.applied.add(entry)
 		m.entryApplied.Notify()

@@ -156,6 +156,8 @@ func runRollbackWithoutChecksums(t *testing.T, removeChecksums func(*fixture)) {
 	runWithoutCheckpoints(t, 1, func(f *fixture) {
 		member := f.members[0]
 		storedCount := f.rewriteAndTruncate(member, 20, false)
+		f.members[len(f.members)-1].stop()
+		f.sleepFor(time.Second) // A PUT of a marker may be in flight.
 		removeChecksums(f)
 		member.hasRoomForOneDatabase = true
 		f.startMember(member)

@@ -17,7 +17,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
@@ -95,8 +95,8 @@ func TestExitMessageNamesPositionOfDataDirectory(t *testing.T) {
 		f.removeObjects("")
 		f.requireStop(ahead)
 		assert.ErrorContains(f.t, ahead.stopError, "position 150")
-		assert.ErrorContains(f.t, recovery.ReadStop(ahead.fs, dataDirectory), "position 150")
-		assert.ErrorContains(f.t, recovery.DescribeLostPrefix(behind.fs, dataDirectory), "position 100")
+		assert.ErrorContains(f.t, datadir.ReadStop(ahead.fs, dataDirectory), "position 150")
+		assert.ErrorContains(f.t, datadir.DescribeLostPrefix(behind.fs, dataDirectory), "position 100")
 	})
 }
 
@@ -176,6 +176,8 @@ func runRestoreAfterRollback(t *testing.T, removeChecksums func(*fixture)) {
 		rollBack()
 		f.writeCount, f.checkpointInterval, f.logRetention = previousCount, 2*time.Second, logRetention
 		f.writeUntil(f.addMember(), "the positions are truncated", func() bool { return f.countRetiredPositions() > 130 })
+		f.members[1].stop()
+		f.sleepFor(time.Second) // A PUT of a marker may be in flight.
 		removeChecksums(f)
 		f.startMember(member)
 		f.requireWrites(member)

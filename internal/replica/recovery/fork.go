@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +9,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/log/retention"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -28,45 +27,39 @@ const (
 	lastEntryTimeout  = 5 * time.Second
 )
 
-// readEntry reads position without a pin. isFound is false if the object is missing or cannot be decoded. It may return retry.ErrUnreadable.
-func readEntry(ctx context.Context, store retry.Store, clusterID, position uint64) (entry logformat.Entry, isFound bool, err error) {
-	object, err := store.ReadObject(ctx, logformat.FormatKey(position))
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return entry, false, nil
-	} else if err != nil {
-		return entry, false, err
-	}
-	entry, damage := logformat.DecodeEntry(object, clusterID, position)
-	return entry, damage == nil, nil
-}
-
 // CheckCheckpointEntry returns an *objectstore.ContradictionError if the log holds another
 // entry than the last one in the checkpoint of manifest. Either of the two may be the foreign one.
 func CheckCheckpointEntry(ctx context.Context, store retry.Store, identity cluster.Identity, manifest checkpoint.Manifest) error {
+	return checkCheckpointEntry(ctx, logstore.New(store, identity), manifest)
+}
+
+// checkCheckpointEntry returns an *objectstore.ContradictionError if the log holds another
+// entry than the last one in the checkpoint of manifest. Either of the two may be the foreign one.
+func checkCheckpointEntry(ctx context.Context, store *logstore.Store, manifest checkpoint.Manifest) error {
 	if manifest.EntryChecksum == 0 {
 		return nil
 	}
-	entry, isFound, err := readEntry(ctx, store, identity.ClusterID, manifest.Position)
-	if !isFound || entry.Checksum == manifest.EntryChecksum {
+	object, err := store.ReadEntry(ctx, manifest.Position)
+	if !object.IsDecoded() || object.Entry.Checksum == manifest.EntryChecksum {
 		return ignoreUnreadable(err) // The checkpoint may be the only way past that entry.
 	}
 	// A late PUT may have written the position again after its truncation.
-	if isRetired, err := retention.IsRetired(ctx, store, manifest.Position/identity.SegmentSize); err != nil || isRetired {
+	if isRetired, err := store.IsRetired(ctx, manifest.Position); err != nil || isRetired {
 		return err
 	}
 	return &objectstore.ContradictionError{Key: checkpoint.FormatVerifiedKey(manifest.ID), Evidence: fmt.Sprintf(
 		"ends with an entry with checksum %08x, but %s has %08x (one of them is from a copy of this prefix)",
-		manifest.EntryChecksum, logformat.FormatKey(manifest.Position), entry.Checksum)}
+		manifest.EntryChecksum, logformat.FormatName(manifest.Position), object.Entry.Checksum)}
 }
 
 // compareRetiredEntry compares the entry that this member applied at position with its retirement marker.
 // The last checksum up to position that both know can contradict it, but only that of position confirms it.
-func (m *Manager) compareRetiredEntry(ctx context.Context, store retry.Store, position uint64) (verdict, error) {
+func (m *Manager) compareRetiredEntry(ctx context.Context, store *logstore.Store, position uint64) (verdict, error) {
 	if position == 0 {
 		return confirmed, nil
 	}
-	size := m.config.Identity.SegmentSize
-	checksums, err := retention.ReadRetiredChecksums(ctx, store, position/size, size)
+	size := m.logStore.SegmentSize()
+	checksums, err := store.ReadRetiredChecksums(ctx, position/size)
 	if ignoreUnreadable(err) != nil {
 		return unconfirmed, err
 	}
@@ -93,13 +86,13 @@ func (m *Manager) compareRetiredEntry(ctx context.Context, store retry.Store, po
 }
 
 // isAppliedEntryStored reports whether position still holds the entry that this member applied, as it does below a stray marker.
-func (m *Manager) isAppliedEntryStored(ctx context.Context, store retry.Store, position uint64) (bool, error) {
+func (m *Manager) isAppliedEntryStored(ctx context.Context, store *logstore.Store, position uint64) (bool, error) {
 	checksum, isKnown := m.applied.getChecksum(position)
 	if !isKnown {
 		return false, nil
 	}
-	entry, isFound, err := readEntry(ctx, store, m.config.Identity.ClusterID, position)
-	return isFound && entry.Checksum == checksum, ignoreUnreadable(err)
+	object, err := store.ReadEntry(ctx, position)
+	return object.IsDecoded() && object.Entry.Checksum == checksum, ignoreUnreadable(err)
 }
 
 // classifyTruncatedState returns the verdict on a state at position, which is behind the truncation. It also compares
@@ -107,14 +100,13 @@ func (m *Manager) isAppliedEntryStored(ctx context.Context, store retry.Store, p
 func (m *Manager) classifyTruncatedState(ctx context.Context, position uint64) (verdict, error) {
 	lastPosition := m.applied.getLastPosition()
 	// One marker must not block the restore, which keeps the state as unconfirmed.
-	store := m.store
-	store.CountsAnyFailure = true
+	store := m.logStore.WithAnyFailureCounted()
 	result, err := m.compareRetiredEntry(ctx, store, position)
 	if err != nil || result == diverged || lastPosition <= position {
 		return result, err
 	}
-	retiredCount, err := retention.CountRetired(ctx, m.store)
-	retiredEnd := retiredCount * m.config.Identity.SegmentSize
+	retiredCount, err := m.logStore.CountRetiredSegments(ctx)
+	retiredEnd := retiredCount * m.logStore.SegmentSize()
 	if err != nil || retiredEnd <= position+1 {
 		return result, err
 	}
@@ -144,8 +136,11 @@ func (m *Manager) hasForeignHistory(ctx context.Context) (bool, error) {
 	for readCount := uint64(0); readCount < min(lastPosition, maxDateEntryCount); {
 		// The last entry usually decides.
 		entries := make([]logformat.Entry, min(readCount+1, replayWindow, lastPosition-readCount))
-		if err := scheduler.ForEach(ctx, m.config.Scheduler, len(entries), len(entries), func(ctx context.Context, index int) (err error) {
-			entries[index], _, err = readEntry(ctx, m.store, m.config.Identity.ClusterID, lastPosition-readCount-uint64(index))
+		if err := scheduler.ForEach(ctx, m.config.Scheduler, len(entries), len(entries), func(ctx context.Context, index int) error {
+			object, err := m.logStore.ReadEntry(ctx, lastPosition-readCount-uint64(index))
+			if object.IsDecoded() {
+				entries[index] = object.Entry
+			}
 			return err
 		}); err != nil {
 			return false, err
@@ -154,7 +149,7 @@ func (m *Manager) hasForeignHistory(ctx context.Context) (bool, error) {
 			isLagging := entry.Timestamp < date-maxTimestampLag.Milliseconds()
 			switch {
 			case slices.ContainsFunc(entry.Batches, m.lacksBatch):
-				isRetired, err := m.isTruncatedAbove(ctx, entry.Position-1)
+				isRetired, err := m.logStore.IsRetired(ctx, entry.Position)
 				return !isRetired, err
 			case entry.Position == 0: // An unreadable entry is no evidence.
 				return hasLaggingEntry, nil
@@ -164,7 +159,7 @@ func (m *Manager) hasForeignHistory(ctx context.Context) (bool, error) {
 			case isLagging && slices.ContainsFunc(entry.Batches, m.hasBatch): // The store's date was ahead and has been corrected.
 				return false, nil
 			case entry.Timestamp > date, isLagging:
-				isRetired, err := m.isTruncatedAbove(ctx, entry.Position-1)
+				isRetired, err := m.logStore.IsRetired(ctx, entry.Position)
 				if err != nil || isRetired || !isLagging || slices.ContainsFunc(entry.Batches, hasPayload) {
 					return !isRetired, err
 				}
@@ -183,12 +178,12 @@ func (m *Manager) lacksLastEntry(ctx context.Context) (bool, error) {
 	// An entry that the store does not return is no evidence, and must not block a start.
 	readCtx, cancel := m.config.Scheduler.WithTimeout(ctx, lastEntryTimeout)
 	defer cancel()
-	entry, isFound, _ := readEntry(readCtx, m.store, m.config.Identity.ClusterID, m.machine.Position())
-	if !isFound || !slices.ContainsFunc(entry.Batches, m.lacksBatch) {
+	object, _ := m.logStore.ReadEntry(readCtx, m.machine.Position())
+	if !object.IsDecoded() || !slices.ContainsFunc(object.Entry.Batches, m.lacksBatch) {
 		return false, ctx.Err()
 	}
 	// A late PUT may have written the position again after its truncation.
-	isRetired, err := m.isTruncatedAbove(ctx, entry.Position-1)
+	isRetired, err := m.logStore.IsRetired(ctx, object.Entry.Position)
 	return err == nil && !isRetired, ignoreUnreadable(err)
 }
 

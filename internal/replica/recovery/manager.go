@@ -352,23 +352,15 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 		defer cancel()
 		tombstone, isTombstone := errors.AsType[*log.TombstoneError](cause)
-		if isTruncated, err := m.isTruncatedAbove(ctx, m.machine.Position()); err == nil && !isTruncated && isTombstone {
+		if isTruncated, err := m.logStore.IsRetired(ctx, m.machine.Position()+1); err == nil && !isTruncated && isTombstone {
 			return m.ClassifyFailure(&objectstore.ContradictionError{
-				Key: logformat.FormatKey(tombstone.Position), Evidence: "is empty, but its segment is not retired", IsUnreadable: true,
+				Key: logformat.FormatName(tombstone.Position), Evidence: "is empty, but its segment is not retired", IsUnreadable: true,
 			})
 		}
 	default:
 		return cause
 	}
 	return fmt.Errorf("%w: %w", ErrRestoreRequired, cause)
-}
-
-// isTruncatedAbove reports whether the log no longer continues from position.
-func (m *Manager) isTruncatedAbove(ctx context.Context, position uint64) (bool, error) {
-	if position+1 < m.config.Identity.GetFirstPosition() {
-		return true, nil
-	}
-	return retention.IsRetired(ctx, m.store, (position+1)/m.config.Identity.SegmentSize)
 }
 
 // Close releases the pins, the state and the data directory. Call it after Run

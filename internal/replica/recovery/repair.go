@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -38,17 +39,17 @@ func getBasePosition(current catalog.Catalog) uint64 {
 // it, checkpoints become due until two are at or above it.
 func (m *Manager) repairEntry(ctx context.Context, position uint64) error {
 	if position <= getBasePosition(m.machine.Catalog()) {
-		return m.CheckIdentity(ctx) // The first position of a restored cluster has no entry.
+		return m.logStore.CheckIdentity(ctx) // The first position of a restored cluster has no entry.
 	}
 	condition, err := m.checkAppliedEntry(ctx, position)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err == nil && condition != entryIntact && condition != entryRetired && position > m.damagedPosition {
+	if err == nil && condition != logstore.EntryIntact && condition != logstore.EntryRetired && position > m.damagedPosition {
 		m.damagedPosition = position
-		if condition == entryUnreadable {
-			m.config.Logger.Warn("the store cannot read a log object that this member has applied; writing checkpoints above it", "key", logformat.FormatKey(position))
+		if condition == logstore.EntryUnreadable {
+			m.config.Logger.Warn("the store cannot read a log object that this member has applied; writing checkpoints above it", "key", logformat.FormatName(position))
 		} else {
-			m.config.Logger.Error("a log object that this member has applied is missing or damaged; checkpoints above it will replace it", "key", logformat.FormatKey(position))
+			m.config.Logger.Error("a log object that this member has applied is missing or damaged; checkpoints above it will replace it", "key", logformat.FormatName(position))
 		}
 		m.checkpointerWakeup.Notify()
 	}
@@ -93,7 +94,7 @@ func (m *Manager) runSurveys(ctx context.Context, log checkpoint.Log, isResponsi
 // above it, restores this member's state. A listing shows missing objects, and only
 // a report shows damaged content.
 func (m *Manager) surveyBucket(ctx context.Context, log checkpoint.Log, reportedPositions []uint64) error {
-	if err := m.CheckIdentity(ctx); err != nil {
+	if err := m.logStore.CheckIdentity(ctx); err != nil {
 		return err
 	}
 	if err := m.deleteStrayMarkers(ctx); ignoreUnreadable(err) != nil {
@@ -132,10 +133,10 @@ func (m *Manager) surveyBucket(ctx context.Context, log checkpoint.Log, reported
 // replaceRetiredCheckpoints makes checkpoints due if a marker that the log has passed retires the entries
 // above the newest one. Only a stray marker does, and a member below it cannot serve without a later checkpoint.
 func (m *Manager) replaceRetiredCheckpoints(ctx context.Context, newestPosition, appliedPosition uint64) error {
-	if isTruncated, err := m.isTruncatedAbove(ctx, newestPosition); err != nil || !isTruncated {
+	if isTruncated, err := m.logStore.IsRetired(ctx, newestPosition+1); err != nil || !isTruncated {
 		return err
 	}
-	if isTruncated, err := m.isTruncatedAbove(ctx, appliedPosition); err != nil || isTruncated {
+	if isTruncated, err := m.logStore.IsRetired(ctx, appliedPosition+1); err != nil || isTruncated {
 		return err
 	}
 	m.requestCheckpoints(appliedPosition)
@@ -177,13 +178,13 @@ func (m *Manager) findUnrestorablePosition(ctx context.Context) (uint64, error) 
 // waitForRepair returns nil once the entry that stop names is readable, the state is
 // above it, or peers should be asked for it again. It returns stop if no running member can write a checkpoint.
 func (m *Manager) waitForRepair(ctx context.Context, stop *StopError) error {
-	position, _ := logformat.ParseKey(stop.Cause.Key)
+	position, _ := logformat.ParseName(stop.Cause.Key)
 	m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = position })
 	relayRetryTime := m.config.Scheduler.Now() + relayRetryDelay
 	for nextLogTime := m.config.Scheduler.Now(); m.machine == nil || m.machine.Position() < position; {
 		if condition, err := m.examineEntry(ctx, position); err != nil {
 			return err
-		} else if condition != entryMissing && condition != entryDamaged && condition != entryUnreadable {
+		} else if condition != logstore.EntryMissing && condition != logstore.EntryDamaged && condition != logstore.EntryUnreadable {
 			if err := m.restoreIfNecessary(ctx); err != nil {
 				return err
 			}

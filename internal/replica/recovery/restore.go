@@ -12,7 +12,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -120,7 +119,7 @@ func (m *Manager) restoreIfNecessary(ctx context.Context) error {
 			return err
 		}
 		// No checkpoint will appear in a prefix that was deleted.
-		if err := m.CheckIdentity(ctx); err != nil {
+		if err := m.logStore.CheckIdentity(ctx); err != nil {
 			return err
 		}
 		if errors.Is(err, errNoCheckpoint) || errors.Is(err, retry.ErrUnreadable) {
@@ -131,7 +130,7 @@ func (m *Manager) restoreIfNecessary(ctx context.Context) error {
 			if err := m.deleteStrayMarkers(ctx); ignoreUnreadable(err) != nil {
 				return err
 			}
-			if markerKey, _ := retention.FindLastMarker(ctx, m.store); markerKey != "" { // Only the end of ctx is an error.
+			if markerKey, _ := m.logStore.FindLastRetirementKey(ctx); markerKey != "" { // Only the end of ctx is an error.
 				err = fmt.Errorf("%w (the last retirement marker is %s)", err, markerKey)
 			}
 		}
@@ -150,7 +149,7 @@ func (m *Manager) attemptRestore(ctx context.Context) error {
 		return m.restoreNewest(ctx, 0)
 	}
 	position := m.machine.Position()
-	isTruncated, err := m.isTruncatedAbove(ctx, position)
+	isTruncated, err := m.logStore.IsRetired(ctx, position+1)
 	if ignoreUnreadable(err) != nil {
 		return err
 	}
@@ -185,7 +184,7 @@ func (m *Manager) classifyClosedState(ctx context.Context) error {
 	if position == 0 || result == diverged || !m.directory.contains(stateName) {
 		return nil
 	}
-	if isTruncated, err := m.isTruncatedAbove(ctx, position-1); ignoreUnreadable(err) != nil || err == nil && !isTruncated {
+	if isTruncated, err := m.logStore.IsRetired(ctx, position); ignoreUnreadable(err) != nil || err == nil && !isTruncated {
 		return err
 	}
 	return m.markTruncatedState(ctx, position)
@@ -292,7 +291,7 @@ func (m *Manager) restoreManifest(ctx context.Context, manifest checkpoint.Manif
 	if err := m.checkLogContinues(ctx, manifest.Position); err != nil {
 		return err
 	}
-	if err := CheckCheckpointEntry(ctx, m.store, m.config.Identity, manifest); err != nil {
+	if err := checkCheckpointEntry(ctx, m.logStore, manifest); err != nil {
 		return err
 	}
 	startTime := m.config.Scheduler.Now()
@@ -387,7 +386,7 @@ func (m *Manager) verifyReplacement(ctx context.Context, manifest checkpoint.Man
 	}
 	if missingPosition != 0 {
 		m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = missingPosition })
-		return fmt.Errorf("keeping the local state, because %s above checkpoint %d is missing", logformat.FormatKey(missingPosition), manifest.ID)
+		return fmt.Errorf("keeping the local state, because %s above checkpoint %d is missing", logformat.FormatName(missingPosition), manifest.ID)
 	}
 	return nil
 }
@@ -420,7 +419,7 @@ func (m *Manager) reportKeptDatabases(cause error) {
 
 // checkLogContinues returns errSuperseded if the log above position is truncated.
 func (m *Manager) checkLogContinues(ctx context.Context, position uint64) error {
-	isTruncated, err := m.isTruncatedAbove(ctx, position)
+	isTruncated, err := m.logStore.IsRetired(ctx, position+1)
 	if isTruncated {
 		return errSuperseded
 	}

@@ -91,7 +91,7 @@ func (m *Manager) classifyContradiction(cause error) *StopError {
 		return nil
 	}
 	stop := &StopError{Cause: contradiction, directory: m.directory.path, kind: stopUntilRepaired, position: m.getLastPosition()}
-	switch position, isEntry := logformat.ParseKey(contradiction.Key); {
+	switch position, isEntry := logformat.ParseName(contradiction.Key); {
 	case isEntry && !contradiction.IsUnreadable:
 		stop.kind = stopPermanent
 	case isEntry && m.machine != nil && position > m.machine.Position():

@@ -8,8 +8,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/log/retention"
-	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -27,20 +26,25 @@ func (m *Manager) deleteStrayMarkers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	segmentSize := m.config.Identity.SegmentSize
+	segmentSize := m.logStore.SegmentSize()
 	firstSegment := max(newest.Position+1, m.config.Identity.GetFirstPosition()) / segmentSize
-	listedKeys, err := retention.ListMarkersFrom(ctx, m.store, max(firstSegment, 1)-1)
+	listedKeys, err := m.logStore.ListRetirementKeys(ctx, max(firstSegment, 1)-1)
 	markerKeys := maps.Clone(listedKeys)
 	maps.DeleteFunc(markerKeys, func(segment uint64, _ string) bool { return segment < firstSegment })
 	if err != nil || len(markerKeys) == 0 {
 		return err
 	}
 	lastPosition := newest.Position
-	if err := m.scanPositions(ctx, lastPosition, func(position uint64) bool { lastPosition = position; return true }); err != nil {
+	if err := m.logStore.ScanPositions(ctx, lastPosition+1, logstore.MaxPosition, func(object logstore.ObjectInfo) bool {
+		if !object.IsTombstone() {
+			lastPosition = object.Position
+		}
+		return true
+	}); err != nil {
 		return err
 	}
 	// GETs confirm that the listing ends at the tail, and not in a truncated segment.
-	if _, err := m.store.ReadObject(ctx, logformat.FormatKey(lastPosition+1)); !errors.Is(err, objectstore.ErrNotFound) {
+	if isOccupied, err := m.logStore.IsOccupied(ctx, lastPosition+1); err != nil || isOccupied {
 		return err
 	}
 	lastSegment := lastPosition / segmentSize
@@ -75,14 +79,14 @@ func (m *Manager) deleteStrayMarkers(ctx context.Context) error {
 // lastPosition, and verifies no later checkpoint. A listing that omits checkpoints cannot imitate that evidence.
 func (m *Manager) checkNoLaterCheckpoint(ctx context.Context, newest checkpoint.Manifest, lastPosition uint64) error {
 	// A DELETE of several segments may have removed the next one first.
-	if isRetired, err := m.pins.ConfirmRetirement(ctx, (lastPosition+1)/m.config.Identity.SegmentSize, m.config.Identity.SegmentSize); err != nil {
+	if isRetired, err := m.pins.ConfirmRetirement(ctx, (lastPosition+1)/m.logStore.SegmentSize(), m.logStore.SegmentSize()); err != nil {
 		return err
 	} else if isRetired {
 		return errLaterCheckpointPossible
 	}
 	return scheduler.ForEach(ctx, m.config.Scheduler, int(lastPosition-newest.Position), verificationSearchConcurrency, func(ctx context.Context, index int) error {
-		entry, isFound, err := readEntry(ctx, m.store, m.config.Identity.ClusterID, newest.Position+1+uint64(index))
-		if err == nil && (!isFound || m.mayVerifyCheckpointAbove(entry, newest.ID)) {
+		object, err := m.logStore.ReadEntry(ctx, newest.Position+1+uint64(index))
+		if err == nil && (!object.IsDecoded() || m.mayVerifyCheckpointAbove(object.Entry, newest.ID)) {
 			return errLaterCheckpointPossible
 		}
 		return err

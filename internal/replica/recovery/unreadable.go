@@ -38,17 +38,17 @@ func (m *Manager) runUnreadableEntryChecks(ctx context.Context) error {
 			if isFaster, err := m.isRestoreFaster(ctx, position-1); err != nil {
 				return err
 			} else if isFaster {
-				return fmt.Errorf("%s: %w", logformat.FormatKey(position), retry.ErrUnreadable)
+				return fmt.Errorf("%s: %w", logformat.FormatName(position), retry.ErrUnreadable)
 			}
 			m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = position })
-			m.config.Logger.Error("the store cannot read the next log object; waiting for its repair, or for a checkpoint above it from a member that has applied it", "key", logformat.FormatKey(position))
+			m.config.Logger.Error("the store cannot read the next log object; waiting for its repair, or for a checkpoint above it from a member that has applied it", "key", logformat.FormatName(position))
 		}
 		m.updateProgress(func(progress *registry.Progress) { progress.DamagedPosition = 0 })
 	}
 }
 
 func (m *Manager) isEntryUnreadable(ctx context.Context, position uint64) bool {
-	_, err := m.store.ReadObject(ctx, logformat.FormatKey(position))
+	_, err := m.logStore.ReadEntry(ctx, position)
 	return errors.Is(err, retry.ErrUnreadable)
 }
 

@@ -21,7 +21,7 @@ func (c *collection) keepOnlyWindowBase(ctx context.Context, operations []catalo
 			continue
 		}
 		// After a truncation the oldest state is correct, because it is the replay base.
-		if isTruncated, err := c.isTruncatedAbove(ctx, 0); !isTruncated {
+		if isTruncated, err := c.logStore.IsRetired(ctx, 1); !isTruncated {
 			return err
 		}
 		operations[index].Kind = catalog.Retain

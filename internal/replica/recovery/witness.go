@@ -9,7 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
-	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -85,13 +85,12 @@ func (m *Manager) findNewestManifest(ctx context.Context) (checkpoint.Manifest, 
 }
 
 // isEntryOfCluster reports whether position holds an object that is not known to be another cluster's.
-func (m *Manager) isEntryOfCluster(ctx context.Context, position uint64) bool {
-	object, err := m.store.ReadObject(ctx, logformat.FormatKey(position))
+func isEntryOfCluster(ctx context.Context, store *logstore.Store, position uint64) bool {
+	object, err := store.ReadEntry(ctx, position)
 	if err != nil {
 		return errors.Is(err, retry.ErrUnreadable)
 	}
-	entry, err := logformat.DecodeEntry(object, m.config.Identity.ClusterID, position)
-	return err != nil || !entry.IsStray()
+	return object.Kind != logstore.KindVacant && object.Kind != logstore.KindStray
 }
 
 // ListWitnesses implements log.Config.ListWitnesses.
@@ -158,7 +157,7 @@ func (m *Manager) readRecordWitness(ctx context.Context, latestWriteTimes map[ui
 		foundEntries := map[uint64]bool{}
 		hasEntry := func(position uint64) bool {
 			if _, isKnown := foundEntries[position]; !isKnown {
-				foundEntries[position] = position <= m.machine.Position() || m.isEntryOfCluster(ctx, position)
+				foundEntries[position] = position <= m.machine.Position() || isEntryOfCluster(ctx, m.logStore, position)
 			}
 			return foundEntries[position]
 		}
