@@ -131,6 +131,26 @@ linters:
           deny:
             - pkg: github.com/nilvane/tailrace/internal/objectstore/backends
               desc: only the commands, the library and the development tools open a store
+        # Only package recovery connects restore and maintenance.
+        datadir-layer:
+          files: ["**/internal/replica/datadir/**", "!$test"]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/objectstore/retry
+            - pkg: github.com/nilvane/tailrace/internal/log/logstore
+            - pkg: github.com/nilvane/tailrace/internal/replica
+        audit-layer:
+          files: ["**/internal/replica/audit/**", "!$test"]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/replica/restore
+            - pkg: github.com/nilvane/tailrace/internal/replica/maintenance
+        restore-layer:
+          files: ["**/internal/replica/restore/**", "!$test"]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/replica/maintenance
+        maintenance-layer:
+          files: ["**/internal/replica/maintenance/**", "!$test"]
+          deny:
+            - pkg: github.com/nilvane/tailrace/internal/replica/restore
         log-is-opaque:
           files: ["**/internal/log/**"]
           deny:

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/backup"
@@ -72,7 +72,7 @@ func restoreBackup(loader *loader, path string) error {
 }
 
 func restoreDataDirectory(loader *loader, path string) error {
-	stopped, err := recovery.OpenStoppedState(state.Options{Directory: path, FS: sourceFS{vfs.Default}, CacheSize: sourceCacheSize, Logger: slog.Default()})
+	stopped, err := datadir.OpenStoppedState(state.Options{Directory: path, FS: sourceFS{vfs.Default}, CacheSize: sourceCacheSize, Logger: slog.Default()})
 	if err != nil {
 		return fmt.Errorf("--from-data-dir: %w", err)
 	}

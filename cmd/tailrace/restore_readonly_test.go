@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -23,14 +23,14 @@ func (readOnlyMount) RemoveAll(string) error         { return syscall.EROFS }
 
 func TestDataDirectoryOpensOnReadOnlyMount(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, recovery.CheckDirectory(vfs.Default, directory))
+	require.NoError(t, datadir.CheckDirectory(vfs.Default, directory))
 	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: filepath.Join(directory, "state"), CacheSize: sourceCacheSize}))(t)
 	testassert.RequireOK(machine.Apply([]state.Entry{{Position: 1}}))(t)
 	require.NoError(t, machine.Close())
 
 	options := state.Options{Directory: directory, FS: readOnlyMount{vfs.Default}, CacheSize: sourceCacheSize, Logger: slog.New(slog.DiscardHandler)}
-	_, err := recovery.OpenStoppedState(options)
+	_, err := datadir.OpenStoppedState(options)
 	require.ErrorIs(t, err, syscall.EROFS)
 	options.FS = sourceFS{options.FS}
-	require.NoError(t, testassert.RequireOK(recovery.OpenStoppedState(options))(t).Close())
+	require.NoError(t, testassert.RequireOK(datadir.OpenStoppedState(options))(t).Close())
 }

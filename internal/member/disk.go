@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/replica"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -83,7 +83,7 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		m.registry.SetDiskShort(isShort)
 		if isShort {
 			m.logger.Warn("the disk is short of space", "data_dir", m.config.DataDirectory, "available_bytes", availableBytes, "reserve_bytes", reserveBytes)
-			if advice := recovery.DescribeKeptDatabases(vfs.Default, m.config.DataDirectory); advice != "" {
+			if advice := datadir.DescribeKeptDatabases(vfs.Default, m.config.DataDirectory); advice != "" {
 				m.logger.Warn("an earlier database takes up disk space", "advice", advice)
 			}
 			m.createBallast(databaseBytes)

@@ -24,7 +24,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -98,15 +98,15 @@ func (m *member) run(ctx context.Context) error {
 		}
 	}
 	if err := m.waitForStore(port.traceStoreRoute(ctx)); err != nil {
-		advice := recovery.ReadStop(vfs.Default, m.config.DataDirectory)
+		advice := datadir.ReadStop(vfs.Default, m.config.DataDirectory)
 		if advice == nil && errors.Is(err, cluster.ErrNotInitialized) {
-			advice = recovery.DescribeLostPrefix(vfs.Default, m.config.DataDirectory)
+			advice = datadir.DescribeLostPrefix(vfs.Default, m.config.DataDirectory)
 		}
 		return errors.Join(err, advice)
 	}
 
 	// A second process on the same directory must fail before it replaces the first one's record.
-	if err := recovery.CheckDirectory(vfs.Default, m.config.DataDirectory); err != nil {
+	if err := datadir.CheckDirectory(vfs.Default, m.config.DataDirectory); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
 	return m.runMemberships(ctx, port)

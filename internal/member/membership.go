@@ -10,7 +10,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -98,7 +98,7 @@ func (m *member) runMembership(ctx context.Context, port *peerPort) error {
 	if errors.Is(context.Cause(membershipCtx), errDuplicateID) && errors.Is(err, context.Canceled) {
 		return errDuplicateID // The record stays the other member's.
 	}
-	if recovery.IsPrefixLost(err) {
+	if audit.IsPrefixLost(err) {
 		return err // A record would be a stray under the prefix.
 	}
 

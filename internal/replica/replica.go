@@ -22,6 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/replica/restore"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
@@ -31,7 +32,7 @@ import (
 const unreachableTimeout = 2500 * time.Millisecond
 
 // ErrRestoreRequired reports a truncated log, or a local state that is damaged or wrong.
-var ErrRestoreRequired = recovery.ErrRestoreRequired
+var ErrRestoreRequired = restore.ErrRequired
 
 // Config is the environment of a Replica.
 type Config struct {

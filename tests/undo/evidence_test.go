@@ -10,8 +10,8 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -20,7 +20,7 @@ func TestRestoreRefusesBucketWithReplacedEntryThatAMemberReports(t *testing.T) {
 	f.putKey("key", "value")
 	f.Members[0].Stop()
 	identity := testassert.RequireOK(cluster.Load(t.Context(), f.bucket))(t)
-	report := recovery.StopReport{FormatVersion: 1, ClusterID: identity.ClusterID, Position: 1, FaultKey: logformat.FormatKey(1), Evidence: "has changed"}
+	report := audit.StopReport{FormatVersion: 1, ClusterID: identity.ClusterID, Position: 1, FaultKey: logformat.FormatKey(1), Evidence: "has changed"}
 	require.NoError(t, f.bucket.Put(t.Context(), "stops/0000000000000001", testassert.RequireOK(json.Marshal(report))(t)))
 	arguments := []string{"restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy"}
 	_, err := runCommand(t, f.Store, arguments...)

@@ -9,8 +9,8 @@ import (
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -171,7 +171,7 @@ func (b *Bucket) reportTruncation(ctx context.Context, descriptions []checkpoint
 
 // findStops returns a problem for each member that reports a stop.
 func (b *Bucket) findStops(ctx context.Context) (problems []Problem, err error) {
-	reports, err := recovery.ReadStopReports(ctx, b.Store, b.Identity.ClusterID)
+	reports, err := audit.ReadStopReports(ctx, b.Store, b.Identity.ClusterID)
 	for _, report := range reports {
 		problems = append(problems, Problem{Key: report.Key, Description: report.Describe()})
 	}

@@ -18,8 +18,8 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
@@ -180,7 +180,7 @@ func (v *verifier) findUnlistedCheckpoints(ctx context.Context) error {
 func (v *verifier) verifyCheckpoint(ctx context.Context, id uint64) error {
 	manifest, err := v.Repository.ReadManifest(ctx, id)
 	if err == nil {
-		err = recovery.CheckCheckpointEntry(ctx, v.Store, v.Identity, manifest)
+		err = audit.CheckCheckpointEntry(ctx, v.LogStore, manifest)
 	}
 	switch contradiction, isContradiction := errors.AsType[*objectstore.ContradictionError](err); {
 	case isContradiction:

@@ -12,8 +12,8 @@ import (
 
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/state"
 )
 
@@ -142,7 +142,7 @@ func (s *Source) openCheckpoint(ctx context.Context, directory string, id uint64
 		return nil, ErrTruncated
 	}
 	stateDirectory := filepath.Join(directory, stateName)
-	if err := errors.Join(recovery.CheckCheckpointEntry(ctx, s.Store, s.Identity, manifest), os.RemoveAll(stateDirectory)); err != nil {
+	if err := errors.Join(audit.CheckCheckpointEntry(ctx, s.LogStore, manifest), os.RemoveAll(stateDirectory)); err != nil {
 		return nil, err
 	}
 	if err := s.DownloadCheckpoint(ctx, manifest, stateDirectory, filepath.Join(directory, cacheName)); err != nil {

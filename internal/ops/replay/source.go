@@ -17,8 +17,8 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -100,7 +100,7 @@ func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, recor
 		}
 	}
 	var readErr error
-	record := recovery.FindRecordWitness(records, s.Identity.ClusterID, s.Store.Clock.EstimateTime(), func(position uint64) bool {
+	record := audit.FindRecordWitness(records, s.Identity.ClusterID, s.Store.Clock.EstimateTime(), func(position uint64) bool {
 		_, isValid, err := s.ReadEntry(ctx, position)
 		readErr = cmp.Or(readErr, err)
 		return isValid
@@ -138,7 +138,7 @@ func (s *Source) FindTail(ctx context.Context, knownPosition uint64) (Tail, erro
 	if err != nil {
 		return Tail{}, err
 	}
-	reports, err := recovery.ReadStopReports(ctx, s.Store, s.Identity.ClusterID)
+	reports, err := audit.ReadStopReports(ctx, s.Store, s.Identity.ClusterID)
 	if err != nil {
 		return Tail{}, err
 	}

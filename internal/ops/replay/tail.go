@@ -7,7 +7,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 )
 
 // This file keeps a tool from taking an incomplete log for the whole log.
@@ -48,7 +48,7 @@ func (s *Source) waitUntilOccupied(ctx context.Context, position uint64) (bool, 
 // CheckStopReports returns a *GapError if a member has reported that the bucket lacks or has
 // replaced an entry that s, the state at point, should include. Such a bucket can look whole.
 func (s *State) CheckStopReports(ctx context.Context, point Point) error {
-	reports, err := recovery.ReadStopReports(ctx, s.source.Store, s.source.Identity.ClusterID)
+	reports, err := audit.ReadStopReports(ctx, s.source.Store, s.source.Identity.ClusterID)
 	for _, report := range reports {
 		if position, isEntry := logformat.ParseName(report.FaultKey); point == (Point{}) || !isEntry || position <= s.Position() {
 			return &GapError{ReportKey: report.Key, Description: report.Describe(), Revision: s.Revision(), Time: s.GetTime()}

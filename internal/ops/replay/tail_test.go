@@ -13,7 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/replay"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -62,7 +62,7 @@ func TestStopReportProvesMissingEntries(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, command.DefaultSettings())
 	f.appendPuts(3)
-	report := recovery.StopReport{FormatVersion: 1, ClusterID: f.Identity.ClusterID, Position: 9, FaultKey: logformat.FormatKey(4)}
+	report := audit.StopReport{FormatVersion: 1, ClusterID: f.Identity.ClusterID, Position: 9, FaultKey: logformat.FormatKey(4)}
 	require.NoError(t, f.bucket.Put(t.Context(), "stops/0000000000000001", testassert.RequireOK(json.Marshal(report))(t)))
 	f.requireGap(4, replay.Point{})
 	f.requireGap(4, replay.Point{Time: f.now})

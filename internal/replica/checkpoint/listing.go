@@ -73,3 +73,23 @@ func (l dataListing) checkFiles(files ...File) error {
 	}
 	return nil
 }
+
+// FindNewestManifest returns the newest checkpoint with an intact manifest, or the zero value.
+// With retry.ErrUnreadable, the result has only the ID.
+func (r *Repository) FindNewestManifest(ctx context.Context) (Manifest, error) {
+	// No checkpoint has ID 0, so an empty listing, which a fault of the store can cause, is repeated too.
+	for previousIDs := []uint64{0}; ; {
+		// Checkpoints that cannot be read may have been dropped since they were listed.
+		ids, err := r.ListVerified(ctx)
+		if err != nil || slices.Equal(ids, previousIDs) {
+			return Manifest{}, err
+		}
+		for _, id := range ids {
+			if manifest, err := r.ReadManifest(ctx, id); !errors.Is(err, ErrDamaged) {
+				manifest.ID = id
+				return manifest, err
+			}
+		}
+		previousIDs = ids
+	}
+}

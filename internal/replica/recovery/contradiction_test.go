@@ -12,7 +12,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -75,7 +75,7 @@ func (f *fixture) requireStop(member *testMember) string {
 
 // requireStoredKeys checks the data directory of a stopped member.
 func (f *fixture) requireStoredKeys(member *testMember, expectedCount int64) {
-	stopped, err := recovery.OpenStoppedState(state.Options{Directory: dataDirectory, FS: member.fs, Deterministic: true, Logger: slog.New(slog.DiscardHandler)})
+	stopped, err := datadir.OpenStoppedState(state.Options{Directory: dataDirectory, FS: member.fs, Deterministic: true, Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(f.t, err)
 	assert.Equal(f.t, expectedCount, stopped.Store().Stats().KeyCount)
 	require.NoError(f.t, stopped.Close())

@@ -22,7 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
@@ -77,7 +77,7 @@ type testMember struct {
 	stop    func()
 	// stopError is set if the process has ended because of a contradiction. Unless
 	// mayStop is set, that fails the test.
-	stopError *recovery.StopError
+	stopError *datadir.StopError
 	mayStop   bool
 }
 

@@ -1,6 +1,5 @@
-// Package recovery makes a member disposable. It owns the data directory,
-// restores the state when the local one is unusable, and runs the background
-// work that restores depend on: checkpoints, truncation and hash comparison.
+// Package recovery makes a member disposable. It connects the packages datadir, restore, audit,
+// maintenance and checkpoint, runs their tasks, and decides what follows a failure.
 package recovery
 
 import (
@@ -9,13 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
@@ -25,8 +20,12 @@ import (
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
+	"github.com/nilvane/tailrace/internal/replica/datadir"
+	"github.com/nilvane/tailrace/internal/replica/maintenance"
 	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/replica/restore"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -38,15 +37,9 @@ const (
 	// stopTimeout bounds the requests that follow the end of Run.
 	stopTimeout          = 2 * time.Second
 	maximumFlushInterval = 30 * time.Second
+	progressLogPeriod    = 5 * time.Second
 	proposalRetryDelay   = 250 * time.Millisecond
 )
-
-// ErrRestoreRequired reports that the state must be closed and opened again,
-// which replaces it with a checkpoint unless the cause is an mvcc.IsShortage.
-var ErrRestoreRequired = errors.New("state must be restored")
-
-// errWrongState marks a local state that opens but must not be used.
-var errWrongState = errors.New("local state differs from the log's")
 
 // Config configures Open.
 type Config struct {
@@ -77,49 +70,40 @@ type Replica interface {
 	MeasureCheckpointAge(id uint64) time.Duration
 }
 
-// Manager holds one open state, from Open to Close.
+// Manager connects the components that serve one open state, from Open to Close.
 type Manager struct {
 	config     Config
 	logStore   *logstore.Store
 	store      retry.Store
-	applied    *appliedEntries
+	applied    *datadir.AppliedEntries
 	repository *checkpoint.Repository
-	directory  *dataDirectory
+	directory  *datadir.Directory
 	pins       *retention.Pins
 	machine    *state.Machine
 	history    *checkpoint.History
+
+	database  *restore.Database
+	auditor   *audit.Auditor
+	reports   *audit.StopReports
+	witnesses *audit.Witnesses
+	repairer  *maintenance.Repairer
+
 	// stop is the result of classifyContradiction, if any.
-	stop *StopError
-	// restoredFiles are the files of the checkpoint that Open restored, if any.
-	restoredFiles []checkpoint.File
-	// isDatabaseNew is set if Open restored the database or found it empty.
-	isDatabaseNew bool
-	// wasRestoreForced is set if the previous state was found damaged or wrong.
-	wasRestoreForced bool
-	// truncatedPosition is that of the state if it is behind the truncation, or 0.
-	truncatedPosition uint64
-	// openedAt is the store's time at the end of Open. Later versions of this member's record add only positions that machine has applied.
-	openedAt time.Time
-	// unlistedReportTimes belongs to listDatedReports, which Open and later the survey task call.
-	unlistedReportTimes map[string]time.Time
+	stop *datadir.StopError
 	// hasReleasedReplaced is the result of HasReleasedReplacedState.
 	hasReleasedReplaced atomic.Bool
 
-	storageFailed                       scheduler.Signal
 	checkpointerWakeup, collectorWakeup scheduler.Signal
-	entryApplied, auditRequested        scheduler.Signal
 
 	mutex    sync.Mutex
 	progress registry.Progress
-	// suspectPosition awaits an audit. damagedPosition is the highest applied entry that is known to be unreadable.
-	suspectPosition, damagedPosition uint64
 }
 
 // Open locks the data directory and opens its state, after a restore if that is
 // necessary or faster. It waits out store outages and a full disk.
 func Open(ctx context.Context, config Config) (*Manager, error) {
 	config.LogRetention = cmp.Or(config.LogRetention, retention.DefaultLogRetention)
-	directory, err := lockDataDirectory(config.State.FS, config.State.Directory)
+	directory, err := datadir.Lock(config.State.FS, config.State.Directory)
 	if err != nil {
 		return nil, err
 	}
@@ -128,32 +112,30 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	m := &Manager{
 		config:             config,
 		logStore:           logStore,
-		entryApplied:       config.Scheduler.NewSignal(),
-		auditRequested:     config.Scheduler.NewSignal(),
 		store:              retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: requestTimeout},
 		repository:         checkpoint.NewRepository(config.Scheduler, config.Store, config.Clock, config.Identity.ClusterID, config.Logger),
 		directory:          directory,
-		storageFailed:      config.Scheduler.NewSignal(),
 		checkpointerWakeup: config.Scheduler.NewSignal(),
 		collectorWakeup:    config.Scheduler.NewSignal(),
 	}
-	if m.applied, err = loadAppliedEntries(directory.fs, directory.getPath(appliedName), config.Identity.ClusterID); err != nil {
+	if m.applied, err = directory.LoadAppliedEntries(config.Identity.ClusterID); err != nil {
 		config.Logger.Warn("cannot read the checksums of applied entries", "error", err)
 	}
 	m.pins = retention.NewPins(retention.PinsConfig{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, LogStore: logStore})
 	if err := m.openState(ctx); err != nil {
-		if stop := m.classifyContradiction(err); stop != nil && stop.kind != stopForGap && stop.kind != stopForReport {
-			err = errors.Join(stop, m.recordStop(stop))
+		if stop := m.classifyContradiction(err); stop != nil && stop.Kind != datadir.StopForGap && stop.Kind != datadir.StopForReport {
+			err = errors.Join(stop, m.reports.RecordStop(stop))
 		} else if errors.Is(err, retry.ErrUnreadable) {
-			err = fmt.Errorf("%w: %w", ErrRestoreRequired, err) // The next Open reads the object again.
+			err = fmt.Errorf("%w: %w", restore.ErrRequired, err) // The next Open reads the object again.
 		}
 		m.closeState()
-		return nil, errors.Join(err, directory.lock.Close())
+		return nil, errors.Join(err, directory.Close())
 	}
-	if err := directory.saveOwner(config.Identity); err != nil {
+	if err := directory.SaveOwner(config.Identity); err != nil {
 		config.Logger.Warn("cannot record the cluster in the data directory", "error", err)
 	}
-	m.openedAt = config.Clock.EstimateTime()
+	m.machine = m.database.Machine()
+	m.witnesses, m.repairer = m.newWitnesses(), m.newRepairer()
 	position, hash := m.machine.Position(), m.machine.Hash()
 	m.history = checkpoint.NewHistory(position, hash)
 	m.updateProgress(func(progress *registry.Progress) {
@@ -170,6 +152,21 @@ func (m *Manager) Store() *logstore.Store { return m.logStore }
 
 // Pins returns the pins for the log.
 func (m *Manager) Pins() *retention.Pins { return m.pins }
+
+// RecordEntries calls audit.Auditor.RecordEntries.
+func (m *Manager) RecordEntries(entries []logformat.Entry) error {
+	return m.auditor.RecordEntries(entries)
+}
+
+// ListWitnesses implements log.Config.ListWitnesses.
+func (m *Manager) ListWitnesses(ctx context.Context) ([]log.Witness, error) {
+	return m.witnesses.ListWitnesses(ctx)
+}
+
+// ReportDamage implements log.Config.OnDamage.
+func (m *Manager) ReportDamage(position uint64, cause *objectstore.ContradictionError) {
+	m.repairer.ReportDamage(position, cause)
+}
 
 func (m *Manager) updateProgress(update func(*registry.Progress)) {
 	m.mutex.Lock()
@@ -207,14 +204,16 @@ func (m *Manager) Observe(entries []logformat.Entry, decoded []state.Entry, hash
 // Run does the background work until ctx ends or the local state fails. Pass
 // the error that ends the replica to ClassifyFailure.
 func (m *Manager) Run(ctx context.Context, replica Replica) error {
+	flushInterval := min(maximumFlushInterval, max(m.config.LogRetention/4, m.config.Checkpoints.GetPollInterval()))
+	backlog := restore.NewBacklogMonitor(m.database)
 	group, ctx := scheduler.NewGroup(ctx, m.config.Scheduler)
 	group.Go(func() error { return m.pins.Run(ctx) })
 	group.Go(func() error { return m.runPinChecks(ctx) })
-	group.Go(func() error { return m.runFlushes(ctx) })
+	group.Go(func() error { return m.database.RunFlushes(ctx, flushInterval) })
 	group.Go(func() error { return m.logStore.WaitForIdentityFailure(ctx) })
-	group.Go(func() error { return m.runAppliedEntrySaves(ctx) })
-	group.Go(func() error { return m.runAudits(ctx) })
-	group.Go(func() error { return m.runUnreadableEntryChecks(ctx) })
+	group.Go(func() error { return m.auditor.RunSaves(ctx) })
+	group.Go(func() error { return m.repairer.RunAudits(ctx) })
+	group.Go(func() error { return backlog.RunUnreadableEntryChecks(ctx) })
 	replayContext, stopReports := m.config.Scheduler.WithCancel(ctx)
 	group.Go(func() error {
 		for m.config.Scheduler.Sleep(replayContext, progressLogPeriod) == nil {
@@ -230,13 +229,15 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 		}
 		m.updateProgress(func(progress *registry.Progress) { progress.IsReady = true })
 		log := catalogLog{m, replica}
-		collection := newCollection(m, log)
-		group.Go(func() error { return collection.run(ctx) })
-		group.Go(func() error { return m.runSurveys(ctx, log, collection.isResponsible) })
-		group.Go(func() error { return m.runScrubs(ctx, log, collection.isResponsible) })
-		group.Go(func() error { return m.runHashComparison(ctx, log) })
-		group.Go(func() error { return m.runBacklogChecks(ctx) })
-		if err := m.directory.releaseReplaced(); err != nil {
+		collector := m.newCollector(log)
+		group.Go(func() error { return collector.Run(ctx) })
+		group.Go(func() error { return m.repairer.RunBucketScans(ctx, log, collector.IsResponsible) })
+		group.Go(func() error { return m.newScrubber().Run(ctx, log, collector.IsResponsible) })
+		group.Go(func() error { return m.newArbiter().Run(ctx, log) })
+		group.Go(func() error {
+			return backlog.RunBacklogChecks(ctx, m.config.Clock, m.config.Registry.GetRecords, m.config.LogRetention)
+		})
+		if err := m.directory.ReleaseReplaced(); err != nil {
 			m.config.Logger.Warn("cannot delete the replaced state", "error", err)
 		}
 		m.hasReleasedReplaced.Store(true)
@@ -248,90 +249,19 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 // HasReleasedReplacedState reports whether Run has ended its attempt to delete or move the database that a restore replaced.
 func (m *Manager) HasReleasedReplacedState() bool { return m.hasReleasedReplaced.Load() }
 
-// runFlushes bounds the replay after a crash, and reports a failure that a
-// reader or a compaction has found.
-func (m *Manager) runFlushes(ctx context.Context) error {
-	interval := min(maximumFlushInterval, max(m.config.LogRetention/4, m.config.Checkpoints.GetPollInterval()))
-	for durablePosition := m.machine.Position(); ; {
-		if err := m.machine.Store().Err(); err != nil {
-			return err
-		}
-		if position := m.machine.Position(); position != durablePosition {
-			if err := m.machine.Flush(); err != nil {
-				return err
-			}
-			durablePosition = position
-			m.updateProgress(func(progress *registry.Progress) { progress.DurablePosition = position })
-		}
-		if err := m.storageFailed.Wait(ctx, interval); err != nil {
-			return err
-		}
-	}
-}
-
-func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
-	return checkpoint.NewCheckpointer(checkpoint.Config{
-		Policy: m.config.Checkpoints, Scheduler: m.config.Scheduler, Repository: m.repository, Log: log, History: m.history,
-		Logger: m.config.Logger, MemberID: m.config.MemberID, FS: m.directory.fs, Directory: m.directory.getPath(snapshotName),
-		CatalogChanged:   m.checkpointerWakeup,
-		RestoredFiles:    m.restoredFiles,
-		IsDatabaseNew:    m.isDatabaseNew,
-		WriteSnapshot:    m.writeSnapshot,
-		GetEntryChecksum: m.getManifestChecksum, GetRevisionAndDate: m.machine.GetManifestBounds,
-		ValidateFile:     func(path string) error { return mvcc.ValidateFile(m.directory.fs, path) },
-		IsStoreReachable: log.replica.IsStoreReachable, GetDamagedPosition: m.getDamagedPosition,
-		IsRestoring: func(memberID uint64) bool {
-			return slices.ContainsFunc(m.config.Registry.GetRecords(), func(record registry.Record) bool {
-				return record.ID == memberID && record.RestoringCheckpointID != 0
-			})
-		},
-		GetPeerIDs: func() (ids []uint64) {
-			for _, peer := range m.getServingPeers() {
-				ids = append(ids, peer.ID)
-			}
-			return ids
-		},
-	})
-}
-
-// writeSnapshot is the only reader of the open database's MANIFEST, and so the first to find it damaged.
-func (m *Manager) writeSnapshot(directory string) (position, hash uint64, err error) {
-	position, hash, err = m.machine.Checkpoint(directory)
-	if pebble.IsCorruptionError(err) || errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) || errors.Is(err, record.ErrUnexpectedEOF) {
-		err = fmt.Errorf("%w: %w", checkpoint.ErrLocalDamage, err)
-	}
-	return position, hash, err
-}
-
-// isOfOtherLog reports whether record was copied from another prefix, whose positions and hashes are not this log's.
-func (m *Manager) isOfOtherLog(record registry.Record) bool {
-	return m.config.IsOnOtherPrefix != nil && m.config.IsOnOtherPrefix(record.Member)
-}
-
-// getServingPeers returns the records of the other members that appear to serve.
-func (m *Manager) getServingPeers() (peers []registry.Record) {
-	now := m.config.Clock.EstimateTime()
-	for _, record := range m.config.Registry.GetRecords() {
-		if record.ID != m.config.MemberID && record.IsReady && record.IsLive(now) {
-			peers = append(peers, record)
-		}
-	}
-	return peers
-}
-
-// ClassifyFailure wraps cause in ErrRestoreRequired if a restore repairs it,
+// ClassifyFailure wraps cause in restore.ErrRequired if a restore repairs it,
 // and then ensures that the next Open restores. It turns a contradiction that no
-// restore repairs into a *StopError, which the next Open returns too.
+// restore repairs into a *datadir.StopError, which the next Open returns too.
 func (m *Manager) ClassifyFailure(cause error) error {
 	if stop := m.classifyContradiction(cmp.Or(m.logStore.GetIdentityFailure(), cause)); stop != nil {
-		if err := m.recordStop(stop); err != nil || stop.kind != stopForGap {
+		if err := m.reports.RecordStop(stop); err != nil || stop.Kind != datadir.StopForGap {
 			return errors.Join(stop, err)
 		}
-		return fmt.Errorf("%w: %w", ErrRestoreRequired, stop.Cause)
+		return fmt.Errorf("%w: %w", restore.ErrRequired, stop.Cause)
 	}
 	switch {
-	case errors.Is(cause, errWrongState):
-		if err := m.directory.requireRestoreFrom(getReplayBaseID(m.machine.Catalog())); err != nil {
+	case errors.Is(cause, audit.ErrWrongState):
+		if err := m.directory.RequireRestoreFrom(audit.GetReplayBaseID(m.machine.Catalog())); err != nil {
 			return errors.Join(cause, err)
 		}
 	case mvcc.IsShortage(cmp.Or(m.machine.Store().Err(), cause)):
@@ -339,12 +269,12 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		cause = cmp.Or(m.machine.Store().Err(), cause)
 		ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 		defer cancel()
-		m.freeReplacedState(ctx, cause)
+		m.database.FreeReplacedState(ctx, cause)
 	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage):
-		if err := m.directory.requireRestore(); err != nil {
+		if err := m.directory.RequireRestore(); err != nil {
 			return errors.Join(cause, err)
 		}
-	case errors.Is(cause, errFarBehind), errors.Is(cause, retry.ErrUnreadable):
+	case errors.Is(cause, restore.ErrFarBehind), errors.Is(cause, retry.ErrUnreadable):
 		// The next Open makes the same comparison.
 	case errors.Is(cause, log.ErrTruncated):
 		// Retired segments are a prefix, so a real truncation includes this member's next position.
@@ -360,7 +290,7 @@ func (m *Manager) ClassifyFailure(cause error) error {
 	default:
 		return cause
 	}
-	return fmt.Errorf("%w: %w", ErrRestoreRequired, cause)
+	return fmt.Errorf("%w: %w", restore.ErrRequired, cause)
 }
 
 // Close releases the pins, the state and the data directory. Call it after Run
@@ -374,24 +304,32 @@ func (m *Manager) Close() error {
 			m.config.Logger.Warn("pins remain in the bucket", "error", err)
 		}
 	}
-	if err := m.applied.close(); err != nil {
+	if err := m.applied.Close(); err != nil {
 		m.config.Logger.Warn("cannot save the checksums of applied entries", "error", err)
 	}
 	m.closeState()
-	return m.directory.lock.Close()
+	return m.directory.Close()
 }
 
-// closeState only logs a failure, because the next Open copes with any local state.
+// classifyContradiction returns the stop that cause requires, or nil.
+func (m *Manager) classifyContradiction(cause error) *datadir.StopError {
+	stop := m.auditor.ClassifyContradiction(cause, m.database.Machine())
+	m.stop = cmp.Or(stop, m.stop)
+	return stop
+}
+
+// closeState also corrects the position in the stop's message to the one that is on disk.
 func (m *Manager) closeState() {
-	if m.machine != nil {
-		if err := m.machine.Close(); err != nil {
-			m.config.Logger.Warn("cannot close the local state", "error", err)
-		}
-		m.machine = nil
-	}
+	m.database.Close()
 	if m.stop != nil {
-		m.stop.position = m.directory.readStoredPosition()
+		m.stop.Position = m.directory.ReadStoredPosition()
 	}
+}
+
+func (m *Manager) isReady() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.progress.IsReady
 }
 
 // catalogLog implements checkpoint.Log.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/replica/recovery"
+	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/state"
 )
 
@@ -26,19 +26,19 @@ func TestExitMessageAfterCrashNamesPositionOfDatabase(t *testing.T) {
 		member.stop()
 		member.fs = crashed
 
-		stopped, err := recovery.OpenStoppedState(state.Options{Directory: dataDirectory, FS: crashed, Deterministic: true, Logger: slog.New(slog.DiscardHandler)})
+		stopped, err := datadir.OpenStoppedState(state.Options{Directory: dataDirectory, FS: crashed, Deterministic: true, Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(f.t, err)
 		require.Less(f.t, stopped.Position(), uint64(105))
 		expected := fmt.Sprintf("log up to position %d.", stopped.Position())
 		require.NoError(f.t, stopped.Close())
 
-		assert.ErrorContains(f.t, recovery.DescribeLostPrefix(crashed, dataDirectory), expected)
+		assert.ErrorContains(f.t, datadir.DescribeLostPrefix(crashed, dataDirectory), expected)
 		f.removeEntriesAbove(90)
 		for range 2 { // The second start has a stop record, and opens no database.
 			f.startMember(member)
 			f.requireStop(member)
 			assert.ErrorContains(f.t, member.stopError, expected)
-			assert.ErrorContains(f.t, recovery.ReadStop(crashed, dataDirectory), expected)
+			assert.ErrorContains(f.t, datadir.ReadStop(crashed, dataDirectory), expected)
 		}
 	})
 }

@@ -35,14 +35,14 @@ func addMissedPins(substitutions ...substitution) []substitution {
 }
 
 // recordPins keeps one file for each pin in the data directory, as release 0.1.2 did.
-const recordPins = `recorded, _ := directory.fs.List(directory.path)
+const recordPins = `recorded, _ := directory.FS().List(directory.Path())
 	recorded = pinslices.DeleteFunc(pinslices.Sorted(pinslices.Values(recorded)), func(name string) bool { return !pinstrings.HasPrefix(name, "pins-") })
 	for index, name := range recorded {
-		_ = directory.fs.Remove(directory.getPath(name))
+		_ = directory.FS().Remove(directory.GetPath(name))
 		recorded[index] = pinstrings.ReplaceAll(name, "-", "/")
 	}
 	record := func(key string) {
-		if file, err := directory.fs.Create(directory.getPath(pinstrings.ReplaceAll(key, "/", "-")), ""); err == nil {
+		if file, err := directory.FS().Create(directory.GetPath(pinstrings.ReplaceAll(key, "/", "-")), ""); err == nil {
 			_ = file.Close()
 		}
 	}
@@ -66,8 +66,8 @@ var truncationBugs = []bug{
 	}},
 	{"tombstone-counts-as-empty-entry", "promise 2", []substitution{{"log/fetch.go",
 		"case len(result.body) == 0:", "case len(result.body) == 0:\n\t\tp.decide(s, logformat.Entry{Position: s.position})\n\tcase false:"}}},
-	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"replica/recovery/collection.go",
-		"floor := c.findAgreedCheckpoint(c.reconciled).Position", "floor := c.machine.Position()"}}},
+	{"truncate-without-checkpoint", "promise 1|progress", []substitution{{"replica/maintenance/collector.go",
+		"floor := c.findAgreedCheckpoint(c.reconciled).Position", "floor := c.config.Machine.Position()"}}},
 	{"checkpoint-without-flush", "promise 1|progress", []substitution{
 		{"state/mvcc/store.go", "if err := s.flushMemtables(); err != nil {\n\t\treturn err\n\t}\n\tif err := s.database.Checkpoint(", "if err := s.database.Checkpoint("},
 		{"state/machine.go", "return stored.position, stored.hash, err", "return max(stored.position, m.Position()), m.Hash(), err"},
