@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,14 @@ func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
 			f.backend.isUnreachable.Store(true)
 			refused := testassert.RequireOK(pb.NewLeaseClient(f.dial()).LeaseKeepAlive(clientv3.WithRequireLeader(t.Context())))(t)
 			require.ErrorIs(t, getError(refused.Recv()), rpctypes.ErrGRPCNoLeader)
+		}, false},
+		"the member evicts the connection": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
+			// The oldest connection of the host with the most yields to another host.
+			for range testLimits.ConnectionCount - 1 {
+				f.listener.budget.Admit(netip.MustParseAddr("127.0.0.1"), func() {}).SetCallCount(1)
+			}
+			f.listener.budget.Admit(netip.IPv6Loopback(), func() {})
+			require.Error(t, getError(stream.Recv()))
 		}, false},
 		"a renewal is unanswered": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
 			f.backend.closeGate(t)

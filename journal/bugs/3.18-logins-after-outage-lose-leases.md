@@ -6,7 +6,7 @@ Status: fixed, within the bound of the [failover period](../lease-failover.md)
 
 The clients of a failed member now have 20 s beyond their TTL to log in elsewhere. The failure of a member without peer links still starts no wave, so hashes that take longer than that are a documented limit.
 
-Test: `TestOnlyTheLeasesOfAKilledMemberGetTheFailoverPeriod` in `tests/leases`.
+Test: `TestShortLeasesOutlastTheLoginsAfterAFaultOfAMemberWithoutPeerLinks` in `tests/leases`.
 
 The sections below describe release 0.3 and its tests.
 

@@ -2,6 +2,7 @@ package leases_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -90,6 +91,38 @@ func TestShortLeasesOutlastASuddenFaultOfTheirMember(t *testing.T) {
 			assert.Equal(t, clientCount, countKeys(ctx, t, cluster.Members[1].NewClient()))
 		})
 	}
+}
+
+// The other members see no outage and no change of their group, so the logins suspend no timer.
+func TestShortLeasesOutlastTheLoginsAfterAFaultOfAMemberWithoutPeerLinks(t *testing.T) {
+	const clientCount, ttl = 12, 3 * time.Second
+	ctx := startTest(t)
+	cluster := startEstablishedCluster(t)
+	admin, member := cluster.NewClient(), cluster.Members[0]
+	users := []string{"root"}
+	for len(users) < clientCount {
+		users = append(users, fmt.Sprint("user-", len(users)))
+	}
+	for _, user := range users {
+		testassert.RequireOK(admin.UserAdd(ctx, user, user))(t)
+		testassert.RequireOK(admin.UserGrantRole(ctx, user, "root"))(t)
+	}
+	testassert.RequireOK(admin.AuthEnable(ctx))(t)
+	cluster.CutFromPeers(member)
+	var clients []*clientv3.Client
+	for _, user := range users {
+		client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{member.Endpoint()}, Username: user, Password: user})
+		renewPersistently(ctx, t, client, ttl)
+		clients = append(clients, client)
+	}
+	time.Sleep(ttl)
+	for _, client := range clients {
+		client.SetEndpoints(cluster.Endpoints()...)
+	}
+	cluster.CutFromStore(devstore.FailureTimeout, member)
+	time.Sleep(3*ttl + failoverPeriod)
+	reader := testcluster.NewClient(t, clientv3.Config{Endpoints: cluster.Endpoints()[1:], Username: "root", Password: "root"})
+	assert.Equal(t, clientCount, countKeys(ctx, t, reader))
 }
 
 // gRPC has one backoff per endpoint. By default it reconnects about 26 s, 43 s and 70 s after a disconnection.
