@@ -4,12 +4,14 @@ import (
 	"context"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -60,6 +62,14 @@ func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
 			}
 			f.listener.budget.Admit(netip.IPv6Loopback(), func() {})
 			require.Error(t, getError(stream.Recv()))
+		}, false},
+		"the client leaves during a stall": {func(t *testing.T, f *peerFixture, _ pb.Lease_LeaseKeepAliveClient) {
+			openGate, stream := f.backend.closeGate(t), f.server.renewals.openStream(func(error) {})
+			stalled := stream.requestRenewal(shortLeaseID, auth.Identity{})
+			stream.close()
+			time.Sleep(minPartitionedStall)
+			openGate()
+			waitUntil(t, stalled.isDone.Load)
 		}, false},
 		"a renewal is unanswered": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
 			f.backend.closeGate(t)

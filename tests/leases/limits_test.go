@@ -51,6 +51,7 @@ func TestOutageJustShorterThanTheTTLEndsKeepAliveButNotTheLease(t *testing.T) {
 	time.Sleep(ttl - 500*time.Millisecond)
 	cluster.HealStore()
 	assert.Equal(t, 1, held.countClosed())
+	time.Sleep(ttl / 2)
 	assert.Equal(t, 1, countKeys(ctx, t, cluster.NewClient()))
 }
 
@@ -73,18 +74,20 @@ func TestLeaseOutlastsTheReconnectBackoffBesideThePreviousRelease(t *testing.T) 
 }
 
 func TestOutageBeforeTheFirstRenewalEndsKeepAliveButNotTheLease(t *testing.T) {
+	const ttl = 9 * time.Second
 	ctx := startTest(t)
 	cluster := startCluster(t, testcluster.Options{MemberCount: 1})
 	client := cluster.Members[0].NewClient()
 	// 5 s is the timeout of clientv3 for a first response if DialTimeout is not set.
 	leases := clientv3.NewLeaseFromLeaseClient(clientv3.RetryLeaseClient(client), client, 5*time.Second)
 	defer leases.Close()
-	id := testassert.RequireOK(grantWithKey(ctx, client, time.Minute))(t)
+	id := testassert.RequireOK(grantWithKey(ctx, client, ttl))(t)
 	cluster.CutFromStore(devstore.FailureError)
 	held := keepAlives{testassert.RequireOK(leases.KeepAlive(ctx, id))(t)}
 	time.Sleep(7 * time.Second)
 	cluster.HealStore()
 	assert.Equal(t, 1, held.countClosed())
+	time.Sleep(ttl / 2)
 	assert.Equal(t, 1, countKeys(ctx, t, cluster.NewClient()))
 }
 

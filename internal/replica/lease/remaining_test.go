@@ -102,6 +102,25 @@ func TestLeaseClockBoundsTheRemainingTimeBesideThePreviousRelease(t *testing.T) 
 	})
 }
 
+// The record of a crashed member stays live for a while.
+func TestLeaseClockBoundsTheRemainingTimeAfterACrashOfThePreviousRelease(t *testing.T) {
+	const ttl = 130 * time.Second
+	runCluster(t, 3, func(c *cluster) {
+		c.members[0].isPreviousRelease = true
+		c.grantLeases(1, int64(ttl.Seconds()))
+		c.killMembers(0)
+		c.replaceMember(1)
+		for range 3 {
+			c.sleep(40 * time.Second)
+			c.replaceMember(2)
+			for _, m := range c.members[1:] {
+				c.requireRemainingTime(m, 1, ttl, ttl)
+			}
+			c.members[2].process.Kill()
+		}
+	})
+}
+
 func TestAdjustTTL(t *testing.T) {
 	for elapsed, expected := range map[time.Duration]int64{
 		0: 10, responseMargin: 10, responseMargin + 1: 9, 3 * time.Second: 7, time.Minute: 0,

@@ -187,14 +187,22 @@ func (s *timerSet) getTickInterval() time.Duration {
 			return minTickInterval
 		}
 	}
+	interval := s.getRegularTickInterval()
+	if interval == never {
+		return never
+	}
+	if s.needsFirstTick {
+		interval = min(interval, maxFirstTickDelay)
+	}
+	// The interval doubles from the start, so that a member has logged half of its time whenever it crashes.
+	return min(interval, max(s.tickedAt, minTickInterval))
+}
+
+// getRegularTickInterval returns the longest result of getTickInterval for the present TTLs.
+func (s *timerSet) getRegularTickInterval() time.Duration {
 	for ttl := maxGraceSeconds + 1; ttl <= maxTickedSeconds; ttl++ {
 		if s.countsByTTL[ttl] > 0 {
-			// The interval doubles from the start, so that a member has logged half of its time whenever it crashes.
-			interval := min(time.Duration(ttl)*time.Second/ticksPerTTL, max(s.tickedAt, minTickInterval))
-			if s.needsFirstTick {
-				return min(interval, maxFirstTickDelay)
-			}
-			return interval
+			return time.Duration(ttl) * time.Second / ticksPerTTL
 		}
 	}
 	return never
