@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -110,4 +111,32 @@ func TestIdleClusterRecoversFromDateThatWasAhead(t *testing.T) {
 		f.sleepFor(time.Minute)
 		assert.Equal(t, position, machine.Position())
 	})
+}
+
+func TestReadingsBoundTheTimeOfEachWrite(t *testing.T) {
+	t.Parallel()
+	const tolerance = 10 * time.Second
+	for seed := range uint64(4) {
+		runSimulation(t, seed, 0, func(f *fixture) {
+			f.startAgeClockCluster(command.FeatureAgeClock, 3)
+			random := rand.New(rand.NewPCG(seed, 0))
+			offsets := []time.Duration{0, 20 * time.Second, -20 * time.Second, time.Hour, -time.Hour}
+			for round := range 8 {
+				for range 10 {
+					f.sleepFor([]time.Duration{0, time.Second, 4 * time.Second, 20 * time.Second}[random.IntN(4)])
+					writer := f.members[random.IntN(len(f.members))].replica
+					if _, err := writer.Propose(f.ctx, newPut("key")); err != nil {
+						require.Positive(t, round, "only a jump of the date expires a write: %v", err)
+						continue
+					}
+					bounds := writer.State().GetDateBounds()
+					require.WithinRange(t, f.bucket.Now(), time.UnixMilli(bounds.Earliest).Add(-tolerance), time.UnixMilli(bounds.Latest).Add(tolerance))
+					if round == 0 {
+						require.Equal(t, bounds.Earliest, bounds.Latest, "right dates leave no doubt")
+					}
+				}
+				f.restartWithDateOffsets(f.members[random.IntN(len(f.members))], offsets[random.IntN(len(offsets))], 0)
+			}
+		})
+	}
 }
