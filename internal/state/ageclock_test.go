@@ -125,7 +125,12 @@ func TestLogTimeResumesAfterDateReturnsAndRevivesNoBatch(t *testing.T) {
 	assert.NoError(t, h.putWithIDAt(h.now))
 	delayed := newBatch()
 	h.restart()
-	h.now += 31_000
+	h.now += lagConfirmationMillis - 100
+	inFlight := newBatch()
+	inFlight.Incarnation++
+	h.now += 200
+	require.Equal(t, BatchApplied, h.applyBatches(inFlight)[0].Status, "log time resumes without a jump")
+	h.now += 30_000
 	for index, outcome := range h.applyBatches(applied, delayed, newBatch()) {
 		assert.Equal(t, []BatchStatus{BatchExpired, BatchExpired, BatchApplied}[index], outcome.Status)
 	}

@@ -5,8 +5,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-// Log time resumes after the date has been more than maxDateLagMillis behind it for lagConfirmationMillis,
-// which is the lifetime of a batch, and then includes that time. Both are apply rules.
+// Log time resumes after the date has been more than maxDateLagMillis behind it for lagConfirmationMillis. Both are apply rules.
 const (
 	maxDateLagMillis      = 60_000
 	lagConfirmationMillis = 30_000
@@ -53,7 +52,7 @@ func (s *snapshot) isLagging(timestamp int64) bool {
 // getTimeOffset returns the offset of the next entry, if that has timestamp.
 func (s *snapshot) getTimeOffset(timestamp int64) int64 {
 	if start := s.clock.date.lagStart; start != 0 && timestamp-start >= lagConfirmationMillis && s.isLagging(timestamp) {
-		return s.logTime - start
+		return s.logTime - (start + lagConfirmationMillis) // A jump would expire the batches in flight.
 	}
 	return s.calendar.timeOffset
 }

@@ -36,7 +36,7 @@ func (c *referenceClock) advanceTime(entry *state.Entry) {
 	}
 	isLagging := func(date int64) bool { return date+c.timeOffset < c.logTime-maxDateLagMillis }
 	if c.lagStart != 0 && entry.Timestamp >= c.lagStart+lagConfirmationMillis && isLagging(entry.Timestamp) {
-		c.timeOffset = c.logTime - c.lagStart
+		c.timeOffset = c.logTime - c.lagStart - lagConfirmationMillis
 	}
 	c.logTime = max(c.logTime, entry.Timestamp+c.timeOffset)
 	if entry.Timestamp >= c.date || entry.Timestamp < c.date-maxClockDifferenceMillis && entry.Position-entry.PendingCount > c.datePosition {
