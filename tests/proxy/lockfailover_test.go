@@ -75,7 +75,7 @@ func TestLockOfGoClientStaysWithProxyWhoseMemberFails(t *testing.T) {
 }
 
 func TestLockOfGoClientStaysWithProxyWhoseMemberIsKilled(t *testing.T) {
-	assert.NoError(knownbug.ExpectFailure(t, "7.34", knownbug.Intermittent), lockBesideSilentProxy(t, (*testcluster.Member).Kill))
+	assert.NoError(knownbug.ExpectFailure(t, "7.34", knownbug.Always), lockBesideSilentProxy(t, (*testcluster.Member).Kill))
 }
 
 // lockBesideSilentProxy returns the error of a waiting Lock after failMember has run on its member.
@@ -95,7 +95,7 @@ func lockBesideSilentProxy(t *testing.T, failMember func(*testcluster.Member)) e
 	require.NotEmpty(t, (<-candidates).Events)
 	second.Resume()
 	standby.Start()
-	time.Sleep(3 * time.Second) // The client reconnects every 2 s.
+	time.Sleep(6 * time.Second) // The client reconnects every 2 s.
 	require.NoError(t, syscall.Kill(standby.PID(), syscall.SIGSTOP))
 	defer standby.Kill()
 	failMember(first)

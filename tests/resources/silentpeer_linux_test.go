@@ -1,6 +1,7 @@
 package resources
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -21,9 +24,15 @@ func TestPeerWithSpaceButNoStorePreventsTheAlarm(t *testing.T) {
 	testassert.WaitUntil(t, "the member is short", func() bool { return readMetric(t, short, "disk_short") > 0 })
 	cluster.CutFromStore(devstore.FailureReset, cluster.Members[1])
 	waitForPut(t, short.NewClient())
-	time.Sleep(95 * time.Second) // The peer's record counts for up to 85 s.
+	// An earlier date in the peer's record replaces the 85 s for which that record counts.
+	store, key := cluster.Store.Open(t, devcluster.StoreURL), registry.FormatKey(registry.DeriveMemberID(cluster.Members[1].Name))
+	var record registry.Record
+	require.NoError(t, json.Unmarshal(testassert.RequireOK(store.Get(t.Context(), key))(t), &record))
+	record.WrittenAt, record.PositionChecksum = record.WrittenAt.Add(-2*time.Minute), 0
+	require.NoError(t, store.Put(t.Context(), key, testassert.RequireOK(json.Marshal(record))(t)))
+	time.Sleep(25 * time.Second) // An alarm that nobody lifts compacts after 10 s.
 
 	log := short.ReadLog()
 	require.NotContains(t, log, "compacted the history")
-	assert.Zero(knownbug.ExpectFailure(t, "4.24", knownbug.Intermittent), strings.Count(log, "puts and lease grants are refused"))
+	assert.Zero(knownbug.ExpectFailure(t, "4.24", knownbug.Always), strings.Count(log, "puts and lease grants are refused"))
 }
