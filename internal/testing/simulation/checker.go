@@ -202,7 +202,7 @@ func (c *checker) checkWrite(g *generation, start requestStart, proposal command
 		return
 	}
 	if status.Code(result.Err) == codes.AlreadyExists {
-		if w.recorder.addCount("answer: response evicted", 1); w.oracle.reference.hasAgeClock {
+		if w.recorder.addCount("answer: response evicted", 1); w.oracle.reference.hasAgeClock && len(w.oracle.reference.evictedBuckets) == 0 {
 			w.failf(propertyDates, "%s has evicted the response of %s within %v", g.process.name, name, w.Now())
 		}
 		return

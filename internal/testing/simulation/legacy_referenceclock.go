@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // The apply rules that the reference restates.
 const (
-	requestBucketMillis = 100
-	maxMergedGapMillis  = 60_000
-	dateToleranceMillis = 15_000
+	requestBucketMillis    = 100
+	maxMergedGapMillis     = 60_000
+	dateToleranceMillis    = 15_000
+	maxUntrackedLeadMillis = 3_600_000
 )
 
 // legacyReferenceClock restates how log time decides which request IDs are refused, below command.FeatureAgeClock.
@@ -20,6 +22,8 @@ type legacyReferenceClock struct {
 	requestFloor        int64
 	// After a jump that undoes correctedMillis, eviction lags by evictionLag until log time reaches evictionLagEnd.
 	correctedMillis, evictionLag, evictionLagEnd int64
+	// untrackedEnd is the floor at a raise from feature version 2, which does not track what it evicts.
+	untrackedEnd int64
 	// These hold the start times of the buckets of request IDs.
 	rememberedBuckets, evictedBuckets []int64
 }
@@ -49,12 +53,16 @@ func (c *legacyReferenceClock) advanceTime(timestamp int64) {
 	})
 }
 
-func (c *legacyReferenceClock) correctTime(offset int64, isStrict bool) {
-	if isStrict && offset-c.timeOffset > 2*dateToleranceMillis {
+func (c *legacyReferenceClock) correctTime(correction *command.TimeCorrection) {
+	offset := correction.Offset
+	if offset-c.timeOffset > 2*dateToleranceMillis {
 		c.correctedMillis, c.evictionLag = offset-c.timeOffset, max(c.evictionLag-(offset-c.timeOffset), 0)
 	}
 	if offset > c.timeOffset {
 		c.timeOffset = offset
+		if end := correction.AheadSince + state.RequestWindow.Milliseconds(); c.untrackedEnd-end > maxUntrackedLeadMillis {
+			c.untrackedEnd = end
+		}
 		c.requestFloor = min(c.requestFloor, c.computeFloor())
 	}
 }
@@ -69,12 +77,13 @@ func (c *legacyReferenceClock) rememberRequest(requestID string) {
 
 func (c *legacyReferenceClock) isOutsideRequestWindow(requestID string) bool {
 	timestamp, isUUID := parseTimestamp(requestID)
-	if !isUUID {
-		return false
-	}
+	return isUUID && (c.mayHaveEvicted(timestamp) || timestamp < c.computeFloor() || timestamp > c.logTime-c.timeOffset+state.RequestWindow.Milliseconds())
+}
+
+func (c *legacyReferenceClock) mayHaveEvicted(timestamp int64) bool {
 	slices.Sort(c.evictedBuckets)
 	next, isEvicted := slices.BinarySearch(c.evictedBuckets, getBucketStart(timestamp))
 	isInMergedGap := next > 0 && next < len(c.evictedBuckets) &&
 		c.evictedBuckets[next]-c.evictedBuckets[next-1]-requestBucketMillis <= maxMergedGapMillis
-	return isEvicted || isInMergedGap || timestamp < c.computeFloor() || timestamp > c.logTime-c.timeOffset+state.RequestWindow.Milliseconds()
+	return timestamp < c.untrackedEnd || isEvicted || isInMergedGap
 }

@@ -93,6 +93,9 @@ func (r *referenceMachine) listVersions(revision int64) (versions []keyVersion) 
 }
 
 func (r *referenceMachine) applyEntry(entry state.Entry) {
+	if !r.hasAgeClock && r.featureVersion >= command.FeatureAgeClock {
+		r.startAgeClock(entry.Position - 1)
+	}
 	r.advanceTime(&entry)
 	for _, batch := range entry.Batches {
 		switch id := (logformat.BatchID{Incarnation: batch.Incarnation, Sequence: batch.Sequence}); {
@@ -119,9 +122,9 @@ func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 	if c.LeaseExpire != nil {
 		r.expireLeases(c.LeaseExpire, position)
 	}
-	if c.TimeCorrection != nil {
+	if c.TimeCorrection != nil && !r.hasAgeClock {
 		r.simulatedCluster.recorder.addCount("apply: time correction", 1)
-		r.correctTime(c.TimeCorrection.Offset, r.featureVersion >= command.FeatureStrictApply)
+		r.correctTime(c.TimeCorrection)
 	}
 	name := c.Identity.User
 	if name == "" || r.isOutsideRequestWindow(c.RequestID) {

@@ -29,6 +29,11 @@ type referenceClock struct {
 	ages []state.AgeClock
 }
 
+// startAgeClock follows the entry at position, which has raised the feature version.
+func (c *referenceClock) startAgeClock(position uint64) {
+	c.hasAgeClock, c.date, c.datePosition = true, c.logTime-c.timeOffset, position
+}
+
 func (c *referenceClock) advanceTime(entry *state.Entry) {
 	if !c.hasAgeClock {
 		c.legacyReferenceClock.advanceTime(entry.Timestamp)
@@ -70,5 +75,5 @@ func (c *referenceClock) isOutsideRequestWindow(requestID string) bool {
 	}
 	timestamp, isUUID := parseTimestamp(requestID)
 	windowMillis := state.RequestWindow.Milliseconds()
-	return isUUID && (timestamp < getBucketStart(c.date-windowMillis) || timestamp > c.date+windowMillis)
+	return isUUID && (c.mayHaveEvicted(timestamp) || timestamp < getBucketStart(c.date-windowMillis) || timestamp > c.date+windowMillis)
 }

@@ -17,8 +17,10 @@ import (
 // scenario is the configuration that a seed draws. Each seed enables only a
 // subset of the faults, because some faults hide the effects of others.
 type scenario struct {
-	MemberCount    int
+	MemberCount int
+	// FeatureVersion is the initial one. If HasRaise is set, an operator raises it to the newest.
 	FeatureVersion uint64
+	HasRaise       bool
 	ZoneCount      int
 	// HasFollowers implies HasPeers.
 	HasPeers, HasFollowers bool
@@ -120,6 +122,7 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 		}
 	}
 	s.FeatureVersion = chooseOne[uint64](random, command.FeatureDeferredDeletion, command.FeatureStrictApply, command.FeatureVersion, command.FeatureVersion)
+	s.HasRaise = s.FeatureVersion < command.FeatureVersion && seed%3 != 0
 	if !s.IsTruncationFocused && s.Mistake.run == nil && random.IntN(8) == 0 {
 		s.focusOnLeases(random)
 	} else if s.HasPeers && s.MemberCount > 1 && s.Duration < time.Minute && random.IntN(3) == 0 {

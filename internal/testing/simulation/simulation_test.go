@@ -29,6 +29,7 @@ var expectedEvents = []string{
 	"apply: lease expired",
 	"apply: expiry after a failover period",
 	"apply: raise to feature version 4",
+	"apply: raise to feature version 5",
 	"apply: repeated request ID",
 	"apply: time correction",
 	"bucket: deleted position created again",
