@@ -282,39 +282,6 @@ func (f *fixture) readPeakMiB() float64 {
 	return testassert.RequireOK(strconv.ParseFloat(string(regexp.MustCompile(`VmHWM:\s+(\d+)`).FindSubmatch(processStatus)[1]), 64))(f.t) / 1024
 }
 
-// BenchmarkMemoryAtFeatureVersion2 writes logs that no limit applies to, and replays
-// them after a wipe. Use -benchtime 1x, under a memory limit of 4 GiB.
-func BenchmarkMemoryAtFeatureVersion2(b *testing.B) {
-	for name, write := range map[string]func(*fixture){
-		"5000 compressible puts": func(f *fixture) { f.putKeys(valuePrefix, 5000, largeValue) },
-		"prev_kv deletion of 10000 values": func(f *fixture) {
-			f.putKeys(valuePrefix, 10_000, largeValue)
-			_, err := f.client.Delete(withRequestID(f.ctx, "deletion"), valuePrefix, clientv3.WithPrefix(), clientv3.WithPrevKV())
-			require.ErrorContains(f.t, err, "its response is too large")
-		},
-		"300 Txns of 100 ignore_value puts": func(f *fixture) {
-			f.putKeys(valuePrefix, 100, largeValue)
-			f.sendRepeatedly(300, 0, f.newTxnSender(nil, listTouches(100)...))
-		},
-	} {
-		b.Run(name, func(b *testing.B) {
-			f := newFixture(b, testcluster.Options{MemberCount: 1, Settings: newSettings(command.FeatureDeferredDeletion)}, time.Hour)
-			// Without a checkpoint, the wiped member must replay the whole log.
-			f.Members[0].ServeFlags = []string{"--checkpoint-interval", "24h"}
-			f.Members[0].Restart()
-			write(f)
-			f.waitUntilApplied()
-			b.ReportMetric(f.readPeakMiB(), "peak-MiB")
-			f.Members[0].Wipe()
-			f.Members[0].Start()
-			start := time.Now()
-			f.waitUntilApplied()
-			b.ReportMetric(time.Since(start).Seconds(), "replay-s")
-			b.ReportMetric(f.readPeakMiB(), "replay-peak-MiB")
-		})
-	}
-}
-
 // killWhenLarge kills the first member once write has returned or the member has 2 GiB, and cancels write.
 func (f *fixture) killWhenLarge(write func(*fixture)) {
 	const maxMiB = 2048
@@ -350,7 +317,7 @@ func BenchmarkMemoryOnBucketOfPreviousRelease(b *testing.B) {
 	} {
 		b.Run(scenario.name, func(b *testing.B) {
 			flags := []string{"--checkpoint-interval", "24h"}
-			f := newFixture(b, testcluster.Options{MemberCount: 1, UsePreviousRelease: true, ServeFlags: append(flags, "--cache-mib", "256")}, time.Hour)
+			f := newFixture(b, testcluster.Options{MemberCount: 1, Release: testtool.FeatureVersion2Release, ServeFlags: append(flags, "--cache-mib", "256")}, time.Hour)
 			f.putKeys(valuePrefix, scenario.valueCount, largeValue)
 			// The latency puts the concurrent transactions into few entries.
 			f.Store.UpdateFaults(b, func(faults *devstore.Faults) { *faults = *testcluster.NewReferenceFaults(b) })

@@ -14,9 +14,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/client/v3/leasing"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -114,7 +112,7 @@ func listUnchangedCompares(count int, revision int64) (compares []clientv3.Cmp) 
 
 func TestLargeDeletionReturnsItsValuesAndRepeatsThem(t *testing.T) {
 	t.Parallel()
-	for _, version := range []uint64{command.FeatureDeferredDeletion, command.FeatureBoundedApply} {
+	for _, version := range []uint64{command.MinServingFeatureVersion, command.FeatureVersion} {
 		t.Run(fmt.Sprint("feature version ", version), func(t *testing.T) {
 			const valueCount = 40
 			f := startFixture(t, version)
@@ -130,10 +128,6 @@ func TestLargeDeletionReturnsItsValuesAndRepeatsThem(t *testing.T) {
 			testassert.RequireOK(f.client.Compact(f.ctx, revision))(t)
 			f.requireSameAfterReplay()
 			retry, err := remove(f.Members[1].NewClient())
-			if version < command.FeatureBoundedApply {
-				require.Equal(t, codes.AlreadyExists, status.Code(err))
-				return
-			}
 			require.NoError(t, err)
 			require.Equal(t, first.Header.Revision, retry.Header.Revision)
 			retry.Header = first.Header
@@ -143,8 +137,11 @@ func TestLargeDeletionReturnsItsValuesAndRepeatsThem(t *testing.T) {
 }
 
 func TestWatcherGetsMoreEventsThanApplyHolds(t *testing.T) {
+	t.Parallel()
 	const valueCount = 100
-	f := startFixture(t, command.FeatureDeferredDeletion)
+	settings := command.DefaultSettings()
+	settings.WorkLimits.CommandBytes = 2 * valueCount * int64(len(largeValue))
+	f := newFixture(t, testcluster.Options{MemberCount: 2, Settings: settings}, testTimeout)
 	f.putKeys(valuePrefix, valueCount, largeValue)
 	key := formatKey(valuePrefix, valueCount-1)
 	events := f.Members[1].NewClient().Watch(f.ctx, key, clientv3.WithRev(testassert.RequireOK(f.client.Get(f.ctx, "none"))(t).Header.Revision+1))
@@ -158,7 +155,7 @@ func TestWatcherGetsMoreEventsThanApplyHolds(t *testing.T) {
 
 func TestOnlyATransactionsOwnCostRefusesIt(t *testing.T) {
 	const valueCount, txnCount = 20, 10
-	f := startFixture(t, command.FeatureBoundedApply)
+	f := startFixture(t, command.FeatureVersion)
 	f.putKeys(valuePrefix, valueCount, largeValue)
 	_, err := f.client.Txn(f.ctx).Then(listTouches(valueCount)...).Commit()
 	require.ErrorContains(t, err, "--max-command-size")

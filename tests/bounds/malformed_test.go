@@ -81,7 +81,7 @@ func (f *fixture) callOnce(method string, request proto.Message) error {
 
 func TestExtremeFieldsOfEveryRPCHarmNoMember(t *testing.T) {
 	const callsPerMethod = 24
-	f, g := startFixture(t, command.FeatureBoundedApply), commandtest.NewGenerator(1)
+	f, g := startFixture(t, command.FeatureVersion), commandtest.NewGenerator(1)
 	f.putKeys(keyPrefix, 1000, "value")
 	for _, name := range []protoreflect.FullName{
 		"etcdserverpb.KV", "etcdserverpb.Watch", "etcdserverpb.Lease", "v3lockpb.Lock", "v3electionpb.Election",
@@ -107,7 +107,7 @@ func TestExtremeFieldsOfEveryRPCHarmNoMember(t *testing.T) {
 
 func TestDeeplyNestedTransactionIsRefused(t *testing.T) {
 	const depth, successField, txnField = 150_000, 2, 4
-	f := startFixture(t, command.FeatureBoundedApply)
+	f := startFixture(t, command.FeatureVersion)
 	var headers [][]byte
 	for level, size := 0, 0; level < 2*depth; level++ {
 		header := protowire.AppendTag(nil, []protowire.Number{txnField, successField}[level%2], protowire.BytesType)

@@ -18,7 +18,6 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
-	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 // drawClientCommand returns a request with an ID, whose outcome does not depend on the time.
@@ -39,7 +38,7 @@ func drawClientCommand(g *commandtest.Generator) command.Command {
 func TestReleasesGiveEqualResponses(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{
-		MemberCount: 2, UsePreviousRelease: true, Release: testtool.FeatureVersion3Release, ServeFlags: []string{"--bcrypt-cost", "4"},
+		MemberCount: 2, UsePreviousRelease: true, ServeFlags: []string{"--bcrypt-cost", "4"},
 	})
 	c.Members[1].Upgrade()
 	connections := []*grpc.ClientConn{c.Members[0].NewClient().ActiveConnection(), c.Members[1].NewClient().ActiveConnection()}

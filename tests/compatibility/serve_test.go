@@ -12,7 +12,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -25,10 +27,19 @@ const (
 	oldAge    = 20 * 365 * 24 * time.Hour
 )
 
+// startOnFixture does not wait for the writers of a fixture, one of which was killed.
+func startOnFixture(t *testing.T, options testcluster.Options) *testcluster.Cluster {
+	options.ServeFlags = append(options.ServeFlags, "--assume-old-members-stopped")
+	return testcluster.Start(t, options)
+}
+
 // checkContents returns root's client.
 func (f fixture) checkContents(t *testing.T, c *testcluster.Cluster) *clientv3.Client {
 	root := newUserClient(t, c, "root", rootPassword)
-	assert.Equal(t, f.Contents, readContents(t, root))
+	// A member raises an old cluster, and a restore creates a new one.
+	expected, identity := f.Contents, testassert.RequireOK(cluster.Load(t.Context(), c.Store.Open(t, devcluster.StoreURL)))(t)
+	expected.Settings.FeatureVersion = max(expected.Settings.FeatureVersion, command.MinServingFeatureVersion, identity.InitialSettings.FeatureVersion)
+	assert.Equal(t, expected, readContents(t, root))
 	for name, password := range f.Passwords {
 		_, err := newUserClient(t, c, name, password).Put(t.Context(), "forbidden", "")
 		assert.ErrorIs(t, err, rpctypes.ErrPermissionDenied)
@@ -63,14 +74,14 @@ func (f fixture) checkCluster(t *testing.T, c *testcluster.Cluster, age time.Dur
 func TestEmptyMemberServesBucket(t *testing.T) {
 	forEachFixture(t, func(t *testing.T, f fixture) {
 		for _, age := range []time.Duration{youngAge, oldAge} {
-			f.checkCluster(t, testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: f.loadBucket(t, age)}), age)
+			f.checkCluster(t, startOnFixture(t, testcluster.Options{MemberCount: 1, InitializedStore: f.loadBucket(t, age)}), age)
 		}
 	})
 }
 
 func TestMemberResumesFromDataDirectory(t *testing.T) {
 	forEachFixture(t, func(t *testing.T, f fixture) {
-		c := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: f.loadBucket(t, oldAge)})
+		c := startOnFixture(t, testcluster.Options{MemberCount: 1, InitializedStore: f.loadBucket(t, oldAge)})
 		member := c.Members[0]
 		member.Wipe()
 		logOffset := len(member.ReadLog())
@@ -87,7 +98,7 @@ func TestAuthorContinuesInterruptedUpload(t *testing.T) {
 		if f.InterruptedCheckpointID == 0 {
 			t.Skip("the fixture has no interrupted upload")
 		}
-		c := testcluster.Start(t, testcluster.Options{
+		c := startOnFixture(t, testcluster.Options{
 			MemberCount: 1, InitializedStore: f.loadBucket(t, silentAge), ServeFlags: []string{"--data-dir", f.extractDataDirectory(t)},
 		})
 		member, reader := c.Members[0], newBucketReader(t, c.Store)
@@ -109,7 +120,7 @@ func TestBackupRestores(t *testing.T) {
 		output, err := testcluster.NewCommand(t, hangTimeout,
 			"restore", f.getPath(backupName), "--start-revision", "1000000", "--store", devcluster.StoreURL, "--s3-endpoint", server.Endpoint).CombinedOutput()
 		require.NoError(t, err, string(output))
-		root := f.checkContents(t, testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: server}))
+		root := f.checkContents(t, startOnFixture(t, testcluster.Options{MemberCount: 1, InitializedStore: server}))
 		f.checkRequestIDs(t, root, false)
 		assert.Greater(t, testassert.RequireOK(root.Put(t.Context(), "new", ""))(t).Header.Revision, f.History.Revision)
 	})

@@ -16,11 +16,9 @@ func TestSettingsFailsIfOldMemberIgnoresFlag(t *testing.T) {
 		output, err := testcluster.NewCommand(t, time.Minute, "settings", "--endpoints", c.Members[0].Address, flag).CombinedOutput()
 		return string(output), err
 	}
-	for _, flag := range []string{"--recovery-window=24h", "--user-rate=app=5", "--prefix-quota=/jobs/=1GiB", "--max-txn-ops=500"} {
-		output, err := runSettings(flag)
-		require.Error(t, err, flag)
-		require.Contains(t, output, "has ignored the settings", flag)
-	}
-	output, err := runSettings("--quota=1GiB")
+	output, err := runSettings("--cluster-name=production")
+	require.Error(t, err)
+	require.Contains(t, output, "has ignored the settings")
+	output, err = runSettings("--quota=1GiB")
 	require.NoError(t, err, output)
 }

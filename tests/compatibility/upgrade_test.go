@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -27,7 +26,6 @@ func TestRaisedFeatureVersionDefersLargeDeletion(t *testing.T) {
 		follower := reader.openNewestCheckpoint()
 		c := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: server, ServeFlags: []string{"--data-dir", f.extractDataDirectory(t)}})
 		root := f.checkContents(t, c)
-		updateSettings(t, root, &adminpb.Settings{FeatureVersion: new(uint64(command.FeatureDeferredDeletion))})
 		putKeys(t, root, prefix, addedKeyCount, clientv3.LeaseID(f.Contents.Leases[0].ID))
 		expectedHistory := readHistory(t, root)
 		expectedHistory.Revision++
@@ -35,7 +33,7 @@ func TestRaisedFeatureVersionDefersLargeDeletion(t *testing.T) {
 			expectedHistory.Events = append(expectedHistory.Events, keyValue{Key: convertKeyValue(deleted).Key, ModRevision: expectedHistory.Revision})
 		}
 		expected := f.Contents
-		expected.Settings.FeatureVersion = command.FeatureDeferredDeletion
+		expected.Settings.FeatureVersion = command.MinServingFeatureVersion
 		expected.Keys = slices.DeleteFunc(slices.Clone(expected.Keys), func(stored keyValue) bool { return strings.HasPrefix(stored.Key, `"`+prefix) })
 		expected.Leases = slices.Clone(expected.Leases)
 		for index, stored := range expected.Leases {

@@ -13,18 +13,11 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
-// TestRollingUpgrade replaces the members of an earlier release one at a time, and
+// TestRollingUpgrade replaces the members of the previous release one at a time, rolls one back and forward, and
 // then raises the feature version, while a recorded workload runs and the log is truncated.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{testtool.PreviousRelease, testtool.FeatureVersion3Release} {
-		t.Run(release, func(t *testing.T) { runRollingUpgrade(t, release) })
-	}
-}
-
-func runRollingUpgrade(t *testing.T, release string) {
-	t.Parallel()
-	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, UsePreviousRelease: true, Release: release}, 250, historycheck.Keys, historycheck.Locks)
+	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, UsePreviousRelease: true}, 250, historycheck.Keys, historycheck.Locks)
 	defer f.checkHistory()
 	raiseFeatureVersion := func() ([]byte, error) {
 		return testcluster.NewCommand(t, waitTimeout, "settings", "--endpoints", f.Members[0].Endpoint(), "--feature-version", strconv.Itoa(command.FeatureVersion)).CombinedOutput()
@@ -35,12 +28,15 @@ func runRollingUpgrade(t *testing.T, release string) {
 		f.startMembers(target)
 		f.waitForWrites(f.Members...)
 	}
-	f.waitForTruncation()
-	for index, target := range f.Members {
+	replaceExecutable := func(target *member, executable string) {
 		target.Stop()
-		target.Executable = testtool.BuildTailrace(t)
+		target.Executable = executable
 		f.startMembers(target)
 		f.waitForWrites(f.Members...)
+	}
+	f.waitForTruncation()
+	for index, target := range f.Members {
+		replaceExecutable(target, testtool.BuildTailrace(t))
 		if index == 1 {
 			remaining := f.Members[2]
 			output, err := raiseFeatureVersion()
@@ -51,7 +47,16 @@ func runRollingUpgrade(t *testing.T, release string) {
 			wipeAndRestore(target)
 		}
 	}
+	// The previous release opens a data directory that this build has written.
+	rolledBack := f.Members[1]
+	replaceExecutable(rolledBack, testtool.BuildPreviousRelease(t))
 	output, err := raiseFeatureVersion()
+	require.Error(t, err)
+	require.Contains(t, string(output), rolledBack.Name)
+	f.waitForTruncation()
+	replaceExecutable(rolledBack, testtool.BuildTailrace(t))
+
+	output, err = raiseFeatureVersion()
 	require.NoError(t, err, "%s", output)
 	f.waitForTruncation()
 	f.runFault(selectFaults(t, "wipe all members")[0])

@@ -61,7 +61,7 @@ func waitForRemoval(t *testing.T, c *testcluster.Cluster, position float64) {
 
 func TestCloneLeavesPinsOfOriginal(t *testing.T) {
 	t.Parallel()
-	for name, isOriginalOld := range map[string]bool{"this build": false, "original of 0.1.2": true} {
+	for name, isOriginalOld := range map[string]bool{"this build": false, "original of the previous release": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startTruncatingCluster(t, testcluster.Options{MemberCount: 1, SegmentSize: smallSegmentSize, UsePreviousRelease: isOriginalOld})

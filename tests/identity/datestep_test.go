@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/testtool"
@@ -53,17 +56,20 @@ func TestRaiseAfterDateCorrectionNeedsRunningMember(t *testing.T) {
 	}
 }
 
+// A member whose date has stepped deletes the records that it takes for old.
 func TestRaiseNeedsMemberWhoseRecordWasDeleted(t *testing.T) {
 	t.Parallel()
-	c := startOldPair(t, -48*time.Hour, false)
-	c.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = 0 })
+	c := startOldPair(t, 0, false)
+	c.Members[0].Stop()
+	c.Members[1].Pause() // Its next heartbeat would write the record again.
+	key := registry.FormatKey(registry.DeriveMemberID(c.Members[1].Name))
+	require.NoError(t, c.Store.Open(t, devcluster.StoreURL).Delete(t.Context(), key))
+	c.Members[0].Executable = testtool.BuildTailrace(t)
 	c.Members[0].Restart()
-	time.Sleep(time.Second) // The old release deletes the record of member-1, whose next heartbeat ends the fault.
-	c.Members[0].Upgrade()
-	assert.Contains(knownbug.ExpectFailure(t, "6.40", knownbug.Intermittent), attemptRaise(t, c.Members[0]), oldMemberRefusal)
+	assert.Contains(knownbug.ExpectFailure(t, "6.40", knownbug.Always), attemptRaise(t, c.Members[0]), oldMemberRefusal)
 }
 
-// raiseAfterDateStep changes the offset of the store's date under two members of feature version 3,
+// raiseAfterDateStep changes the offset of the store's date under two members of the previous release,
 // upgrades member-0, and returns the output of a raise through it.
 func raiseAfterDateStep(t *testing.T, initialOffset, finalOffset time.Duration, hasPeerLinks bool) string {
 	c := startOldPair(t, initialOffset, hasPeerLinks)
@@ -74,7 +80,7 @@ func raiseAfterDateStep(t *testing.T, initialOffset, finalOffset time.Duration, 
 
 func startOldPair(t *testing.T, dateOffset time.Duration, hasPeerLinks bool) *testcluster.Cluster {
 	c := testcluster.Start(t, testcluster.Options{
-		MemberCount: 2, UsePreviousRelease: true, Release: testtool.FeatureVersion3Release, Faults: &devstore.Faults{DateOffset: dateOffset},
+		MemberCount: 2, UsePreviousRelease: true, Faults: &devstore.Faults{DateOffset: dateOffset},
 	})
 	if !hasPeerLinks {
 		// A link that CutPeerLink has cut still accepts connections, like a paused member.
@@ -89,6 +95,6 @@ func startOldPair(t *testing.T, dateOffset time.Duration, hasPeerLinks bool) *te
 }
 
 func attemptRaise(t *testing.T, upgraded *testcluster.Member) string {
-	output, _ := testcluster.NewCommand(t, requestTimeout, "settings", "--endpoints", upgraded.Endpoint(), "--feature-version", "4").CombinedOutput()
-	return string(output)
+	output, _ := raiseFeatureVersion(t, upgraded)
+	return output
 }

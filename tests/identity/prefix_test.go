@@ -95,12 +95,12 @@ func TestCopyOfPrefixStaysSeparate(t *testing.T) {
 	for name, test := range map[string]struct {
 		isReplicated, isProductionOld, isStagingOld, isUpgraded bool
 	}{
-		"copy":                               {},
-		"replica":                            {isReplicated: true},
-		"copy of 0.1.2":                      {isProductionOld: true},
-		"replica of 0.1.2":                   {isProductionOld: true, isReplicated: true},
-		"0.1.2 on a copy, during upgrade":    {isProductionOld: true, isStagingOld: true, isUpgraded: true},
-		"0.1.2 on a replica, during upgrade": {isProductionOld: true, isStagingOld: true, isUpgraded: true, isReplicated: true},
+		"copy":                             {},
+		"replica":                          {isReplicated: true},
+		"copy of 0.3":                      {isProductionOld: true},
+		"replica of 0.3":                   {isProductionOld: true, isReplicated: true},
+		"0.3 on a copy, during upgrade":    {isProductionOld: true, isStagingOld: true, isUpgraded: true},
+		"0.3 on a replica, during upgrade": {isProductionOld: true, isStagingOld: true, isUpgraded: true, isReplicated: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -118,30 +118,15 @@ func TestCopyOfPrefixStaysSeparate(t *testing.T) {
 			}
 			requireSeparation(t, production, staging)
 			waitForGroupSize(t, 2, production...)
-			if !test.isProductionOld {
-				waitForLogLine(t, staging, refusalMessage)
-				waitForLogLine(t, production[0], refusalMessage)
-				client := staging.NewClient()
-				testassert.WaitUntil(t, "the copy lists only its own member", func() bool {
-					response, err := client.MemberList(t.Context())
-					return err == nil && len(response.Members) == 1
-				})
-			}
+			waitForLogLine(t, staging, refusalMessage)
+			waitForLogLine(t, production[0], refusalMessage)
+			client := staging.NewClient()
+			testassert.WaitUntil(t, "the copy lists only its own member", func() bool {
+				response, err := client.MemberList(t.Context())
+				return err == nil && len(response.Members) == 1
+			})
 		})
 	}
-}
-
-func TestUpgradedClusterRefusesPreviousReleaseOnCopy(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{MemberCount: 1, UsePreviousRelease: true})
-	production := c.Members[:1]
-	production[0].Upgrade()
-	putValue(t, production[0], "route", "production")
-	staging := copyPrefix(t, c, false)
-	output, err := raiseFeatureVersion(t, production[0])
-	require.NoError(t, err, output)
-	requireSeparation(t, production, staging)
-	waitForLogLine(t, production[0], refusalMessage)
 }
 
 func TestMembersOnTwoEndpointsOfOneBucketFormOneGroup(t *testing.T) {

@@ -244,7 +244,6 @@ func TestWaveOfLoginsRefusesNoOtherCall(t *testing.T) {
 	}
 }
 
-// Tokens, stored users and failed lock calls all have a form that the previous release cannot read.
 func TestUsersAndLocksWorkThroughUpgrade(t *testing.T) {
 	ctx, user := startTest(t), formatUser(0)
 	cluster := startCluster(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true})
@@ -262,7 +261,7 @@ func TestUsersAndLocksWorkThroughUpgrade(t *testing.T) {
 	require.NoError(t, getError(previous.NewClient().Put(tokenCtx, "services/key", "")))
 
 	previous.Upgrade()
-	output, err := testcluster.NewCommand(t, testTimeout, "settings", "--endpoints", upgraded.Address, "--user", "root:root", "--feature-version", "3").CombinedOutput()
+	output, err := testcluster.NewCommand(t, testTimeout, "settings", "--endpoints", upgraded.Address, "--user", "root:root", "--feature-version", "5").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.NoError(t, getError(root.UserDelete(ctx, formatUser(2))))
 	previous.Stop()

@@ -19,7 +19,6 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/testtool"
@@ -83,23 +82,19 @@ func deletePositions(t *testing.T, store objectstore.Store, firstPosition, lastP
 func TestEmptyMemberRefusesLogWithMissingEntries(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
-		featureVersion              uint64
+		release                     string
 		firstPosition, lastPosition uint64
 		keepsRecords                bool
 	}{
-		"named by a later entry":                {command.FeatureVersion, 90, 90, false},
-		"expired start of the log":              {command.FeatureVersion, 1, 90, false},
-		"newest entries and a record":           {command.FeatureVersion, 90, 1000, true},
-		"feature version 1 and a distant entry": {1, 20, 20, false},
-		"feature version 2 and a member record": {2, 50, 50, true},
+		"named by a later entry":            {"", 90, 90, false},
+		"expired start of the log":          {"", 1, 90, false},
+		"newest entries and a record":       {"", 90, 1000, true},
+		"release 0.1.2 and a distant entry": {testtool.FeatureVersion2Release, 20, 20, false},
+		"release 0.1.2 and a member record": {testtool.FeatureVersion2Release, 50, 50, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			settings := command.DefaultSettings()
-			if testCase.featureVersion < command.FeatureVersion {
-				settings = command.Settings{FeatureVersion: testCase.featureVersion, QuotaBytes: settings.QuotaBytes}
-			}
-			c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Settings: settings})
+			c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Release: testCase.release})
 			store := c.Store.Open(t, devcluster.StoreURL)
 			putSequentialKeys(t, c.Members[0])
 			c.Members[0].Stop()
@@ -119,10 +114,9 @@ func TestEmptyMemberRefusesLogWithMissingEntries(t *testing.T) {
 func TestEmptyMemberBesideRunningOnesNeverTakesGapForTail(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]testcluster.Options{
-		"with peer links":                         {},
-		"without peer links":                      {ProxyPeerLinks: true},
-		"with peers of the previous release":      {UsePreviousRelease: true},
-		"with late peers of the previous release": {UsePreviousRelease: true, ProxyPeerLinks: true},
+		"with peer links":                    {},
+		"without peer links":                 {ProxyPeerLinks: true},
+		"with peers of the previous release": {UsePreviousRelease: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -139,13 +133,6 @@ func TestEmptyMemberBesideRunningOnesNeverTakesGapForTail(t *testing.T) {
 			empty.Executable = testtool.BuildTailrace(t)
 			empty.Start()
 			stop := sendRequests(t, empty)
-			if options.UsePreviousRelease && options.ProxyPeerLinks {
-				// Those peers write no checkpoint for a gap, so the member must ask them for the entry again.
-				testassert.WaitUntil(t, "the member waits for a checkpoint", func() bool {
-					return strings.Contains(empty.ReadLog(), "not serving until a running member has written a checkpoint")
-				})
-				c.HealPeerLinks()
-			}
 			empty.WaitReady()
 			stop()
 			for _, member := range c.Members {

@@ -110,16 +110,15 @@ func TestPrefixQuotaSurvivesCheckpointsAndBackups(t *testing.T) {
 	waitForStatus(t, restored, `Prefix quota +"a=b,\\x1b/": 68 KiB of 98 KiB \(70%\), of which 0 B is history\n`)
 }
 
-func TestLimitsRefuseBadInputAndOldFeatureVersions(t *testing.T) {
+func TestLimitsRefuseBadInput(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Settings: command.FallbackSettings()})
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 	for expected, arguments := range map[string][]string{
-		"need feature version 3, not 1": {"settings", "--user-rate", "app=1"},
-		"not of the form NAME=LIMIT":    {"settings", "--user-rate", "=1"},
-		"is not a whole number":         {"settings", "--user-rate", "app=-1"},
-		"is not a size":                 {"settings", "--prefix-quota", "a=large"},
-		"--sort-by must be":             {"top", "--sort-by", "name"},
-		"--depth must be":               {"top", "--depth", "0"},
+		"not of the form NAME=LIMIT": {"settings", "--user-rate", "=1"},
+		"is not a whole number":      {"settings", "--user-rate", "app=-1"},
+		"is not a size":              {"settings", "--prefix-quota", "a=large"},
+		"--sort-by must be":          {"top", "--sort-by", "name"},
+		"--depth must be":            {"top", "--depth", "0"},
 	} {
 		assert.Contains(t, requireFailure(t, c.Store, append(arguments, "--endpoints", c.Members[0].Address)...), expected)
 	}

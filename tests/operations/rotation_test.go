@@ -13,7 +13,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -56,12 +55,9 @@ func TestRotateKeysEndsOldTokensAndLinksWhileClientsGoOn(t *testing.T) {
 	requireSuccess(t, c.Store, "verify")
 }
 
-func TestRotateKeysNeedsFeatureVersion3(t *testing.T) {
+func TestRotateKeysWithoutAuthentication(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Settings: command.FallbackSettings()})
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 	arguments := []string{"rotate-keys", "--endpoints", c.Members[0].Address}
-	assert.Contains(t, requireFailure(t, c.Store, arguments...), "from feature version 3, not at 1")
-	assert.NotContains(t, c.Members[0].ReadLog(), "peer CA")
-	readSettings(t, c, "--feature-version", "3")
 	assert.Contains(t, requireSuccess(t, c.Store, arguments...), "There is no token key")
 }

@@ -34,7 +34,7 @@ func TestSettingsFromInitChangeAndSurviveWipe(t *testing.T) {
 	expected := command.DefaultSettings()
 	expected.AutoCompaction, expected.QuotaBytes, expected.RecoveryWindow = false, 1024, 24*time.Hour
 	assert.Equal(t, expected, readSettings(t, c))
-	assert.Contains(t, requireFailure(t, store, "settings", "--endpoints", c.Members[0].Address, "--feature-version", "2"), "cannot be lowered")
+	assert.Contains(t, requireFailure(t, store, "settings", "--endpoints", c.Members[0].Address, "--feature-version", "4"), "cannot be lowered")
 
 	client := c.Members[1].NewClient()
 	testassert.RequireOK(client.Put(t.Context(), "first", strings.Repeat("x", 2000)))(t)
@@ -79,7 +79,8 @@ func TestSettingsRefuseBadInputAndOtherUsers(t *testing.T) {
 		"--quota must be positive":             {"--quota", "0"},
 		"is not a size":                        {"--quota", "large"},
 		"--history-retention must not be":      {"--history-retention", "-1s"},
-		"--feature-version must be from 1 to ": {"--feature-version", "99"},
+		"members do not serve at a lower one":  {"--feature-version", "3"},
+		"--feature-version must be from 4 to ": {"--feature-version", "99"},
 	} {
 		assert.Contains(t, requireFailure(t, c.Store, append([]string{"settings", "--endpoints", c.Members[0].Address}, flags...)...), expected)
 	}

@@ -43,9 +43,13 @@ func (f *fixture) startFork(serveFlags ...string) *fixture {
 	store := teststore.Start(f.t, teststore.Devstore)
 	fork := &fixture{t: f.t, bucket: store.Open(f.t, devcluster.StoreURL), expectedValues: map[string]write{}, nextKeyIndex: 1 << 20}
 	fork.writeObjects(f.readObjects(""))
+	release := ""
+	if f.Members[0].Executable != testtool.BuildTailrace(f.t) {
+		release = testtool.FeatureVersion2Release
+	}
 	fork.Cluster = testcluster.Start(f.t, testcluster.Options{
 		MemberCount: 1, InitializedStore: store, ServeFlags: serveFlags, Faults: new(f.Store.Devstore.GetFaults()),
-		UsePreviousRelease: f.Members[0].Executable != testtool.BuildTailrace(f.t),
+		Release: release,
 	})
 	fork.putKeys(fork.Members[0], 10)
 	return fork
@@ -120,7 +124,7 @@ func TestDirectoryOfForkWithSameDateIsRestored(t *testing.T) {
 }
 
 func checkDirectoryOfForkWithoutChecksums(t *testing.T, dateOffset time.Duration) {
-	f := startDefaultFixture(t, testcluster.Options{MemberCount: 1, UsePreviousRelease: true})
+	f := startDefaultFixture(t, testcluster.Options{MemberCount: 1, Release: testtool.FeatureVersion2Release})
 	f.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = dateOffset })
 	fork, original := f.startFork(), f.Members[0]
 	fork.Members[0].Stop()
@@ -139,9 +143,9 @@ func checkDirectoryOfForkWithoutChecksums(t *testing.T, dateOffset time.Duration
 	})
 }
 
-// startAfterCorrectedDate returns a cluster of the previous release whose log time is an hour ahead of the store's date.
+// startAfterCorrectedDate returns a cluster of release 0.1.2 whose log time is an hour ahead of the store's date.
 func startAfterCorrectedDate(t *testing.T, memberCount int) *fixture {
-	f := startDefaultFixture(t, testcluster.Options{MemberCount: memberCount, UsePreviousRelease: true})
+	f := startDefaultFixture(t, testcluster.Options{MemberCount: memberCount, Release: testtool.FeatureVersion2Release})
 	for _, dateOffset := range []time.Duration{time.Hour, 0} {
 		f.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = dateOffset })
 		for _, member := range f.Members {
@@ -156,7 +160,11 @@ func startAfterCorrectedDate(t *testing.T, memberCount int) *fixture {
 func TestUpgradeAfterCorrectedDateKeepsDatabase(t *testing.T) {
 	f := startAfterCorrectedDate(t, 3)
 	for _, member := range f.Members {
-		member.Upgrade()
+		member.Stop()
+	}
+	for _, member := range f.Members {
+		member.Executable = testtool.BuildTailrace(t)
+		member.Restart()
 		f.requireWrites(member)
 		assert.NotContains(t, member.ReadLog(), "the log does not confirm the local state")
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 func (f *fixture) readGaps() []inspect.Problem {
@@ -31,9 +32,9 @@ func (f *fixture) getLastRevision() (revision int64) {
 }
 
 func TestVerifyNamesDamagedEntryAndLastWholeRevision(t *testing.T) {
-	for name, usesPreviousRelease := range map[string]bool{"this release": false, "previous release": true} {
+	for name, release := range map[string]string{"this release": "", "release 0.1.2": testtool.FeatureVersion2Release} {
 		t.Run(name, func(t *testing.T) {
-			f := startDefaultFixture(t, testcluster.Options{MemberCount: 1, UsePreviousRelease: usesPreviousRelease})
+			f := startDefaultFixture(t, testcluster.Options{MemberCount: 1, Release: release})
 			wholeRevision, key := f.getLastRevision(), logformat.FormatKey(f.getTail()+1)
 			f.putKeys(f.Members[0], 10)
 			f.Members[0].Stop()
@@ -99,8 +100,8 @@ func TestRestoreFromDataDirectory(t *testing.T) {
 	settings := command.DefaultSettings()
 	settings.QuotaBytes = 123 << 20
 	for name, options := range map[string]testcluster.Options{
-		"this release":     {MemberCount: 1, Settings: settings},
-		"previous release": {MemberCount: 1, UsePreviousRelease: true},
+		"this release":  {MemberCount: 1, Settings: settings},
+		"release 0.1.2": {MemberCount: 1, Release: testtool.FeatureVersion2Release},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startDefaultFixture(t, options)
@@ -117,7 +118,7 @@ func TestRestoreFromDataDirectory(t *testing.T) {
 			rebuilt := f.requireRebuild(member)
 			status := testassert.RequireOK(rebuilt.NewClient().Status(t.Context(), rebuilt.Endpoints()[0]))(t)
 			assert.Greater(t, status.Header.Revision, f.getLastRevision())
-			if !options.UsePreviousRelease {
+			if options.Release == "" {
 				assert.Equal(t, settings.QuotaBytes, status.DbSizeQuota)
 			}
 			member.Restart()

@@ -1,7 +1,6 @@
 package resources
 
 import (
-	"crypto/rand"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -55,29 +54,9 @@ func TestLeakedLeasesStopAtTheLimitOfTheMemory(t *testing.T) {
 	require.ErrorContains(t, err, "raise --memory-mib", "the refusal holds for a delayed attempt")
 }
 
-func TestAlmostFullDiskRefusesToStoreResponsesAtFeatureVersion3(t *testing.T) {
-	settings := command.DefaultSettings()
-	settings.FeatureVersion = command.FeatureBoundedApply
-	member := startOnSmallDisks(t, testcluster.Options{MemberCount: 1, Settings: settings}).Members[0]
-	client := member.NewClient()
-	testassert.RequireOK(client.Put(t.Context(), "job", "value"))(t)
-	fillDisk(t, member, 30*mebibyte)
-	waitForLog(t, member, "every serving member is short of disk space")
-	// The alarm can follow a sample from the middle of fillDisk.
-	testassert.WaitUntil(t, "the member samples the almost full disk", func() bool {
-		_, err := client.Delete(metadata.AppendToOutgoingContext(t.Context(), "tailrace-request-id", rand.Text()), "absent", clientv3.WithPrevKV())
-		return err != nil
-	})
-	ctx := metadata.AppendToOutgoingContext(t.Context(), "tailrace-request-id", "first")
-	_, err := client.Delete(ctx, "job", clientv3.WithPrevKV())
-	require.ErrorContains(t, err, "disk is almost full")
-	require.EqualValues(t, 1, testassert.RequireOK(client.Delete(ctx, "job"))(t).Deleted)
-	testassert.RequireOK(client.Delete(t.Context(), "job", clientv3.WithPrevKV()))(t)
-}
-
 func TestQuotaAlarmLiftsOnAnIdleLog(t *testing.T) {
 	t.Parallel()
-	for _, featureVersion := range []uint64{command.FeatureBoundedApply, command.FeatureStrictApply} {
+	for _, featureVersion := range []uint64{command.MinServingFeatureVersion, command.FeatureVersion} {
 		settings := command.DefaultSettings()
 		settings.FeatureVersion, settings.QuotaBytes, settings.HistoryRetention = featureVersion, mebibyte, time.Second
 		member := testcluster.Start(t, testcluster.Options{MemberCount: 1, Settings: settings}).Members[0]

@@ -24,7 +24,7 @@ const smallContainerBytes = 256 * mebibyte
 // without a limit on memory or disk, so that the amount of data does not depend on when it fails.
 func fillWithRelease02(t *testing.T, fill func(*clientv3.Client)) *testcluster.Member {
 	member := testcluster.Start(t, testcluster.Options{
-		MemberCount: 1, UsePreviousRelease: true, Release: testtool.FeatureVersion3Release, ServeFlags: []string{"--memory-mib", "2048"},
+		MemberCount: 1, Release: testtool.FeatureVersion3Release, ServeFlags: []string{"--memory-mib", "2048"},
 	}).Members[0]
 	fill(member.NewClient())
 	member.Kill()

@@ -14,6 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/history"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 func (f *fixture) listChanges(arguments ...string) []history.Change {
@@ -103,12 +104,9 @@ func TestMembersTellHistoryWhoseLogIsTruncated(t *testing.T) {
 
 func TestAddressIsRecordedOnlyFromFeatureVersion3(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, testcluster.Options{MemberCount: 1, UsePreviousRelease: true})
-	f.Members[0].Upgrade()
+	f := newFixture(t, testcluster.Options{MemberCount: 1, Release: testtool.FeatureVersion2Release})
 	f.putKey("key", "1")
-	_, err := runCommand(t, f.Store, "settings", f.formatEndpointsFlag(), "--recovery-window", "1h")
-	require.ErrorContains(t, err, "needs feature version 3")
-	assert.Regexp(t, `recovery-window +0s`, f.requireOutput("settings", f.formatEndpointsFlag(), "--feature-version", "3"))
+	f.Members[0].Upgrade()
 	f.putKey("key", "2")
 	changes := f.listChanges("key")
 	require.Len(t, changes, 2)

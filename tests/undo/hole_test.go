@@ -13,12 +13,13 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 func TestRestoreFromReplicaWithUnprovenGapNeedsConsent(t *testing.T) {
 	t.Parallel()
-	// Entries of the previous release do not name their predecessors.
-	ctx, f := t.Context(), newFixture(t, testcluster.Options{MemberCount: 1, UsePreviousRelease: true})
+	// Entries of release 0.1.2 do not name their predecessors.
+	ctx, f := t.Context(), newFixture(t, testcluster.Options{MemberCount: 1, Release: testtool.FeatureVersion2Release})
 	for _, key := range []string{"before", "lost", "after"} {
 		f.putKey(key, "")
 	}

@@ -67,7 +67,7 @@ func TestRestoredLeaseReportsItsTTLAfterLateStart(t *testing.T) {
 func TestRestoreRefusesLowerFeatureVersion(t *testing.T) {
 	f := startFixture(t, 1, time.Hour)
 	f.putKey("key", "value")
-	_, err := runCommand(t, f.Store, "restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy", "--feature-version", "3")
+	_, err := runCommand(t, f.Store, "restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy", "--feature-version", "4")
 	assert.ErrorContains(t, err, "cannot be lowered")
 }
 
@@ -103,14 +103,14 @@ func TestVerifyNamesDamagedChunkOfRetainedCheckpoint(t *testing.T) {
 	assert.Contains(t, f.requireOutput("verify"), "cannot be restored")
 }
 
-func TestRestoreToRevisionBeforeRaiseKeepsItsFeatureVersion(t *testing.T) {
+func TestRestoreToRevisionBeforeRaiseAcceptsItsFeatureVersionAndDefaultsToTheNewest(t *testing.T) {
 	t.Parallel()
 	settings := command.DefaultSettings()
-	settings.FeatureVersion = command.FeatureBoundedApply
+	settings.FeatureVersion = command.MinServingFeatureVersion
 	f := newFixture(t, testcluster.Options{MemberCount: 1, Settings: settings})
 	revision := f.putKey("key", "value")
-	f.requireOutput("settings", "--feature-version", "4", f.formatEndpointsFlag())
-	f.requireOutput("restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy", "--revision", fmt.Sprint(revision), "--feature-version", "3")
+	f.requireOutput("settings", "--feature-version", "5", f.formatEndpointsFlag())
+	f.requireOutput("restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy", "--revision", fmt.Sprint(revision), "--feature-version", "4")
 	restored := startRestored(t, f.Store, "--revision", fmt.Sprint(revision))
-	assert.Regexp(t, `(?i)feature.version\W+3\b`, restored.requireOutput("settings", restored.formatEndpointsFlag()))
+	assert.Regexp(t, `(?i)feature.version\W+5\b`, restored.requireOutput("settings", restored.formatEndpointsFlag()))
 }

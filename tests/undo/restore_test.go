@@ -20,6 +20,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 // runRestore restores from source to a new server.
@@ -128,10 +129,10 @@ func TestRestoreFromClusterThatWritesAndTruncates(t *testing.T) {
 }
 
 func TestRestoreFromReplicaWithGapNeedsConsent(t *testing.T) {
-	for name, usesPreviousRelease := range map[string]bool{"this release": false, "previous release": true} {
+	for name, release := range map[string]string{"this release": "", "release 0.1.2": testtool.FeatureVersion2Release} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, testcluster.Options{MemberCount: 1, UsePreviousRelease: usesPreviousRelease})
+			f := newFixture(t, testcluster.Options{MemberCount: 1, Release: release})
 			wholeRevision := f.putKey("before", "")
 			f.putKey("lost", "")
 			f.putKey("after", "")

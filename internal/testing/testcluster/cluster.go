@@ -57,7 +57,7 @@ type Options struct {
 	// UsePreviousRelease initialises the store with testtool.PreviousRelease, with that
 	// release's default settings, and starts members with it. See Member.Upgrade.
 	UsePreviousRelease bool
-	// Release, if set, replaces testtool.PreviousRelease in UsePreviousRelease.
+	// Release, if set, is UsePreviousRelease for that release.
 	Release string
 }
 
@@ -85,7 +85,7 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	executable := testtool.BuildTailrace(t)
-	if options.UsePreviousRelease {
+	if options.UsePreviousRelease = options.UsePreviousRelease || options.Release != ""; options.UsePreviousRelease {
 		executable = testtool.BuildRelease(t, cmp.Or(options.Release, testtool.PreviousRelease))
 	}
 	store := options.InitializedStore
