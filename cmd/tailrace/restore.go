@@ -27,7 +27,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: "Create a cluster under an empty prefix from the bucket at --from, from a file that `etcdctl snapshot save` got from Tailrace,\n" +
 			"or from --from-data-dir. The source is only read, and its cluster may be running.\n" +
 			"Its revision is above all that the old cluster issued, and older history counts as compacted.\n" +
-			"Settings whose flags are omitted are those of the source.",
+			"Settings whose flags are omitted are those of the source, except that the feature version is the newest.",
 		Args: cobra.MaximumNArgs(1),
 	}
 	loader := addLoadFlags(command, false)

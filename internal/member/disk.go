@@ -141,13 +141,11 @@ func (m *member) checkDisk() error {
 // checkGrowth refuses what would fill the disks or the memory of all members, where apply would not.
 // That includes a fast writer before the alarm is in the log.
 func (g *generation) checkGrowth(proposal *command.Command) error {
-	if g.disk.isCritical.Load() {
-		switch hasAlarm := g.State().HasDiskAlarm(); {
+	if g.disk.isCritical.Load() && !g.State().HasDiskAlarm() {
+		switch {
 		case state.IsGrowth(proposal):
-			if !hasAlarm {
-				return errDiskCritical
-			}
-		case (!hasAlarm || g.State().Settings().FeatureVersion < command.FeatureStrictApply) && state.MayStoreLargeResponse(proposal):
+			return errDiskCritical
+		case state.MayStoreLargeResponse(proposal):
 			return errNoResponseSpace
 		}
 	}

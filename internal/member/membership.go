@@ -82,7 +82,7 @@ func (m *member) runMembership(ctx context.Context, port *peerPort) error {
 	})
 	err = m.peers.start(peer.Config{
 		Identity: m.identity, Self: peer.Member{ID: m.id, Zone: m.config.Zone, URL: peerURL}, Listener: peerListener,
-		Store: m.store, Legacy: &legacyPolicy{member: m}, Logger: m.logger,
+		Store: m.store, Logger: m.logger,
 	}, m.registry.RequestRecord)
 	if err != nil {
 		return err

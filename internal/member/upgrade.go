@@ -12,40 +12,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-// legacyRefreshInterval limits the refreshes for a refused peer, which may dial forever.
-const legacyRefreshInterval = time.Second
-
 const silentMemberDialTimeout = 2 * time.Second
-
-// legacyPolicy implements peer.LegacyPolicy.
-type legacyPolicy struct {
-	member *member
-
-	mutex       sync.Mutex
-	refreshedAt time.Time
-}
-
-func (p *legacyPolicy) IsProofRequired() bool {
-	settings := p.member.identity.InitialSettings
-	if g := p.member.current.Load(); g != nil {
-		settings = g.State().Settings()
-	}
-	return settings.FeatureVersion >= command.FeatureBoundedApply
-}
-
-func (p *legacyPolicy) IsRunning(other peer.Member) bool {
-	running, isRunning := p.member.registry.FindRunningMember(other.ID)
-	if isRunning && slices.Contains(running.PeerURLs, other.URL) && !running.HasFeatureVersion(command.FeatureBoundedApply) {
-		return true
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if time.Since(p.refreshedAt) >= legacyRefreshInterval {
-		p.refreshedAt = time.Now()
-		p.member.registry.RequestRefresh()
-	}
-	return false
-}
 
 // upgradeGuard implements replica.UpgradeGuard.
 type upgradeGuard struct {
@@ -81,12 +48,6 @@ func (g *generation) ListMembersWithout(ctx context.Context, featureVersion uint
 	for _, record := range g.registry.GetRecords() {
 		if g.registry.MayBeMisdated(record) && !slices.ContainsFunc(live, func(listed registry.Member) bool { return listed.ID == record.ID }) {
 			live = append(slices.Clip(live), record.Member)
-		}
-	}
-	// A member that cannot reach the store has no live record, but still serves through its peers.
-	for _, legacy := range g.transport.ListLegacyPeers() {
-		if !slices.ContainsFunc(live, func(listed registry.Member) bool { return listed.ID == legacy.ID }) {
-			live = append(slices.Clip(live), registry.Member{ID: legacy.ID, Name: legacy.URL})
 		}
 	}
 	for _, other := range slices.Concat(live, g.listSilentMembers(ctx, live, featureVersion)) {

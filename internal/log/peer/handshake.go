@@ -15,9 +15,8 @@ import (
 const (
 	// protocolName carries the protocol version through ALPN, which refuses any other.
 	// Version 2 adds the proof of the prefix after the hello, and dormant connections.
-	protocolName       = "tailrace-peer/2"
-	legacyProtocolName = "tailrace-peer/1"
-	maxHelloSize       = 4 << 10
+	protocolName = "tailrace-peer/2"
+	maxHelloSize = 4 << 10
 
 	// The server name that a dialer requests is <dialer>.<acceptor>.<cluster>.tailrace,
 	// and a certificate is for *.<member>.<cluster>.tailrace. Host name
@@ -61,7 +60,7 @@ func newHandshaker(identity cluster.Identity, self Member) (*handshaker, error) 
 		RootCAs:                     roots,
 		ClientCAs:                   roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		NextProtos:                  []string{protocolName, legacyProtocolName},
+		NextProtos:                  []string{protocolName},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}}, nil
@@ -75,8 +74,6 @@ func (h *handshaker) formatServerName(dialerID, acceptorID uint64) string {
 type stream struct {
 	reader *bufio.Reader
 	writer *bufio.Writer
-	// isLegacy is set if the other end has only version 1 of the protocol.
-	isLegacy bool
 }
 
 func (s stream) flush() error { return s.writer.Flush() }
@@ -87,10 +84,7 @@ func (h *handshaker) openStream(socket net.Conn, acceptorID uint64) (stream, err
 	config.ServerName = h.formatServerName(h.self.ID, acceptorID)
 	connection := tls.Client(socket, config)
 	err := connection.Handshake()
-	return stream{
-		reader: bufio.NewReader(connection), writer: bufio.NewWriterSize(connection, streamBufferSize),
-		isLegacy: connection.ConnectionState().NegotiatedProtocol != protocolName,
-	}, err
+	return stream{reader: bufio.NewReader(connection), writer: bufio.NewWriterSize(connection, streamBufferSize)}, err
 }
 
 func (h *handshaker) sendHello(opened stream) error {
@@ -124,10 +118,7 @@ func (h *handshaker) acceptStream(socket net.Conn) (stream, Member, error) {
 	if err := connection.Handshake(); err != nil {
 		return stream{}, Member{}, err
 	}
-	accepted := stream{
-		reader: bufio.NewReaderSize(connection, streamBufferSize), writer: bufio.NewWriter(connection),
-		isLegacy: connection.ConnectionState().NegotiatedProtocol != protocolName,
-	}
+	accepted := stream{reader: bufio.NewReaderSize(connection, streamBufferSize), writer: bufio.NewWriter(connection)}
 	hello, err := readMessage(accepted.reader, maxHelloSize)
 	if err != nil {
 		return stream{}, Member{}, err

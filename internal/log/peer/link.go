@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,9 +103,6 @@ func (t *Transport) runConnection(ctx context.Context, link *link) error {
 		t.credentials.observeHandshake(err)
 		return err
 	}
-	if stream.isLegacy && !slices.Contains(t.ListLegacyPeers(), link.member) {
-		return errUnproven // See LegacyPolicy.
-	}
 	if err := credentials.sendHello(stream); err != nil {
 		return err
 	}
@@ -140,7 +136,7 @@ func (t *Transport) writeMessages(ctx context.Context, connection *idleTimeoutCo
 			switch unusedPeriodCount++; {
 			case connection.isDormant():
 			// By now a peer that has not received the last message would have timed out.
-			case link != nil && !stream.isLegacy && unusedPeriodCount > heartbeatsPerTimeout+1:
+			case link != nil && unusedPeriodCount > heartbeatsPerTimeout+1:
 				connection.setDormant(true)
 				writeHeader(stream.writer, dormantLength)
 			default:

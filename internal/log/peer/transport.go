@@ -50,8 +50,7 @@ type Config struct {
 	Identity cluster.Identity
 	Self     Member
 	// Store is the prefix that peers must prove to use.
-	Store  objectstore.Store
-	Legacy LegacyPolicy
+	Store objectstore.Store
 	// Listener is a plain TCP listener. Close closes it.
 	Listener net.Listener
 	// OnMessage receives and owns each message.
@@ -86,8 +85,8 @@ type Transport struct {
 	links    map[uint64]*link
 	inbounds map[uint64][]*inbound // By member ID, the newest last.
 
-	// These are sets, of member IDs and of Members.
-	warnedLegacyIDs, foreignMembers sync.Map
+	// foreignMembers is a set of Members.
+	foreignMembers sync.Map
 }
 
 // New starts to accept connections.
@@ -213,7 +212,7 @@ func (t *Transport) serveConnection(socket net.Conn) {
 		t.config.Logger.Debug("refused a peer connection", "address", socket.RemoteAddr().String(), "error", err)
 		return
 	}
-	connection := &inbound{Member: dialer, isLegacy: stream.isLegacy, socket: timedSocket}
+	connection := &inbound{Member: dialer, socket: timedSocket}
 	t.addInbound(connection)
 	defer t.removeInbound(connection)
 	t.goroutines.Go(func() {
@@ -230,9 +229,6 @@ func (t *Transport) serveConnection(socket net.Conn) {
 				timedSocket.setDormant(false)
 				continue
 			}
-		}
-		if err == nil && stream.isLegacy && t.config.Legacy.IsProofRequired() {
-			err = errUnproven
 		}
 		if err != nil {
 			if t.ctx.Err() == nil {

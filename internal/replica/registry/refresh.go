@@ -102,7 +102,7 @@ func (r *Registry) loadRecord(ctx context.Context, object objectstore.ObjectInfo
 
 func (r *Registry) publishRecords(loaded []cachedRecord) {
 	now, self := r.config.Clock.EstimateTime(), r.config.Member
-	cachedRecords, runningIDs, liveMembers := map[string]cachedRecord{}, map[uint64]bool{}, []Member{self}
+	cachedRecords, liveMembers := map[string]cachedRecord{}, []Member{self}
 	var records []Record
 	var unreadableKeys []string
 	for _, current := range loaded {
@@ -118,7 +118,6 @@ func (r *Registry) publishRecords(loaded []cachedRecord) {
 		}
 		liveMembers = append(liveMembers, current.Member)
 		isRewritten := r.cachedRecords != nil && !r.cachedRecords[current.object.Key].WrittenAt.Equal(current.WrittenAt)
-		runningIDs[current.ID] = isRewritten || r.runningIDs[current.ID]
 		if isRewritten && current.Name == self.Name && !r.warnedIDs[current.ID] {
 			r.warnedIDs[current.ID] = true
 			r.config.Logger.Warn("another running member has the same --name (give each member its own)", "name", self.Name, "other_client_urls", current.ClientURLs)
@@ -132,7 +131,7 @@ func (r *Registry) publishRecords(loaded []cachedRecord) {
 
 	r.mutex.Lock()
 	isChanged := !slices.EqualFunc(liveMembers, r.liveMembers, Member.isEqual)
-	r.records, r.liveMembers, r.runningIDs, r.unreadableKeys = records, liveMembers, runningIDs, unreadableKeys
+	r.records, r.liveMembers, r.unreadableKeys = records, liveMembers, unreadableKeys
 	r.updateAdvertisedMembers()
 	r.mutex.Unlock()
 	if isChanged && r.config.OnChange != nil {

@@ -60,20 +60,6 @@ func TestRestartOfStoppedMemberIsSeenDespiteCache(t *testing.T) {
 	})
 }
 
-func TestCopiedRecordIsNotRunning(t *testing.T) {
-	runFixture(t, func(ctx context.Context, f fixture) {
-		f.storeRecord(t, "copied", Record{})
-		f.startMember(ctx, "running")
-		member := f.startMember(ctx, "member")
-		require.NoError(t, f.Sleep(ctx, 70*time.Second))
-		require.Len(t, member.GetLiveMembers(), 3)
-		_, isRunning := member.FindRunningMember(DeriveMemberID("copied"))
-		assert.False(t, isRunning)
-		_, isRunning = member.FindRunningMember(DeriveMemberID("running"))
-		assert.True(t, isRunning)
-	})
-}
-
 func TestRecordOfOtherClusterIsIgnored(t *testing.T) {
 	runFixture(t, func(ctx context.Context, f fixture) {
 		f.storeRecord(t, "stray", Record{ClusterID: testClusterID + 1})

@@ -3,7 +3,6 @@ package registry
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,8 +75,6 @@ type Registry struct {
 	advertisedMembers []Member
 	heartbeats        heartbeatRun
 
-	// runningIDs are the members that have written a record since the first refresh.
-	runningIDs map[uint64]bool
 	// misdatedWriteSeenAt is the result of observeMisdatedWrites, by member ID.
 	misdatedWriteSeenAt map[uint64]time.Duration
 	// earlierReleaseSeenAt is the result of observeEarlierReleases, by member ID.
@@ -167,19 +164,6 @@ func (r *Registry) GetRecords() []Record {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.records
-}
-
-// FindRunningMember returns a member that has written its record since the first
-// refresh. Such a record is not left over from a dead process, nor from the
-// prefix that this one was once copied from.
-func (r *Registry) FindRunningMember(memberID uint64) (Member, bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	index := slices.IndexFunc(r.records, func(record Record) bool { return record.ID == memberID })
-	if index < 0 || !r.runningIDs[memberID] {
-		return Member{}, false
-	}
-	return r.records[index].Member, true
 }
 
 // RequestRefresh makes Run read the bucket soon. Requests coalesce.
