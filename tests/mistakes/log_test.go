@@ -19,6 +19,8 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/testtool"
@@ -82,19 +84,21 @@ func deletePositions(t *testing.T, store objectstore.Store, firstPosition, lastP
 func TestEmptyMemberRefusesLogWithMissingEntries(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
-		release                     string
+		featureVersion              uint64
 		firstPosition, lastPosition uint64
 		keepsRecords                bool
 	}{
-		"named by a later entry":            {"", 90, 90, false},
-		"expired start of the log":          {"", 1, 90, false},
-		"newest entries and a record":       {"", 90, 1000, true},
-		"release 0.1.2 and a distant entry": {testtool.FeatureVersion2Release, 20, 20, false},
-		"release 0.1.2 and a member record": {testtool.FeatureVersion2Release, 50, 50, true},
+		"named by a later entry":                {command.FeatureVersion, 90, 90, false},
+		"expired start of the log":              {command.FeatureVersion, 1, 90, false},
+		"newest entries and a record":           {command.FeatureVersion, 90, 1000, true},
+		"feature version 1 and a distant entry": {1, 20, 20, false},
+		"feature version 2 and a member record": {2, 50, 50, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Release: testCase.release})
+			c := testcluster.Start(t, testcluster.Options{
+				MemberCount: 1, Settings: commandtest.NewSettings(testCase.featureVersion), UsePreviousRelease: testCase.featureVersion < command.MinServingFeatureVersion,
+			})
 			store := c.Store.Open(t, devcluster.StoreURL)
 			putSequentialKeys(t, c.Members[0])
 			c.Members[0].Stop()
@@ -104,7 +108,9 @@ func TestEmptyMemberRefusesLogWithMissingEntries(t *testing.T) {
 					require.NoError(t, store.Delete(t.Context(), record.Key))
 				}
 			}
-			empty := c.AddMember()
+			empty := c.AddStoppedMember()
+			empty.Executable = testtool.BuildTailrace(t)
+			empty.Start()
 			requireGapIsReported(t, store, empty, testCase.firstPosition)
 			require.False(t, empty.IsReady())
 		})

@@ -54,8 +54,8 @@ type Options struct {
 	InitializedStore *teststore.Server
 	// ProxyPeerLinks routes peer traffic through this process, which CutPeerLink needs.
 	ProxyPeerLinks bool
-	// UsePreviousRelease initialises the store with testtool.PreviousRelease, with that
-	// release's default settings, and starts members with it. See Member.Upgrade.
+	// UsePreviousRelease initialises the store with testtool.PreviousRelease, unless
+	// Settings are given, and starts members with it. See Member.Upgrade.
 	UsePreviousRelease bool
 	// Release, if set, is UsePreviousRelease for that release.
 	Release string
@@ -119,11 +119,10 @@ func newCluster(t testing.TB, store *teststore.Server, executable string, option
 func initializeStore(t testing.TB, store *teststore.Server, executable string, options Options) {
 	t.Helper()
 	segmentSize := cmp.Or(options.SegmentSize, cluster.DefaultSegmentSize)
-	if !options.UsePreviousRelease {
+	if !options.UsePreviousRelease || options.Settings != (command.Settings{}) {
 		require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, segmentSize, options.Settings))
 		return
 	}
-	require.Zero(t, options.Settings, "Options.UsePreviousRelease excludes Options.Settings")
 	initialization := exec.CommandContext(t.Context(), executable,
 		"init", "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint, "--segment-size", strconv.FormatUint(segmentSize, 10))
 	if options.Release != testtool.FeatureVersion2Release {

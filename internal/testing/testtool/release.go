@@ -14,8 +14,9 @@ import (
 const (
 	// PreviousRelease is the release from which members upgrade to this build one at a time.
 	PreviousRelease = "0.3"
-	// FeatureVersion3Release and FeatureVersion2Release write data that this build opens. It does not serve beside them.
+	// FeatureVersion3Release writes data that this build opens. This build does not serve beside it.
 	FeatureVersion3Release = "0.2"
+	// FeatureVersion2Release is like FeatureVersion3Release, and writes entries without predecessors.
 	FeatureVersion2Release = "0.1.2"
 )
 
