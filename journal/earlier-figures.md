@@ -287,3 +287,31 @@ By arithmetic, its checks of the store add $2.30 a month to the idle cost.
 
 Requests are batched, so the bill of a busy cluster follows `--put-budget` and not the load. The rows for 125 and 500
 are single runs soon after a restart, which adds about 9 ms to the p99.
+
+## Against release 0.1.2: request cost
+
+In 4 GiB at feature version 2, a member's resident memory peaks at 1.6-1.8 GiB when it applies or replays 5,000 compressible puts of 1 MiB,
+a deletion of 10,000 such values with `prev_kv`, or 300 transactions of 100 `ignore_value` puts. It replays a bucket in which
+0.1.2 wrote them within 1.6-1.9 GiB.
+
+## Against release 0.1.2: overload
+
+On the same machine, alternately:
+
+| Load | 0.2 | 0.1.2 |
+|---|---|---|
+| `bulk-load --concurrency 400` alone, three members on loopback, 1 KB values: puts a second | 154,000; 168,000 | 176,000; 199,000, with refusals |
+| The same with values of 64 bytes | 176,000; 185,000 | 211,000; 223,000 |
+| A member with two cores, offered 144,000 reads a second: answered (p99) | 140,600 (291); 140,600 (283) | 137,700 (260); 143,700 (133) |
+| A link of 280 Mbit/s, offered 40,000 reads a second, from the fourth second: answered (p99) | 25,100 (573) | 25,500 (356) |
+
+## Against release 0.1.2: performance
+
+One pair of runs of 20 s at each load, with 1 GB, on a build between `c40af39` and `d99abed` that had the latter's changes. The hosts took 0.3-0.8 core from the mean member, which is more than usual.
+
+| Load | Version | Write | Default read | Cores of all members |
+|---|---|---|---|---|
+| 1x | This | 73 / 122 | 61 / 101 | 12.5 |
+| | 0.1.2 | 77 / 130 | 69 / 113 | 12.8 |
+| 2x | This | 84 / 172 | 70 / 158 | 17.9 |
+| | 0.1.2 | 94 / 170 | 86 / 162 | 18.8 |
