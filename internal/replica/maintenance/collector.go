@@ -20,7 +20,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/catalog"
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // The sweep for objects that late PUTs recreated runs once in this many
@@ -50,7 +49,6 @@ type CollectorConfig struct {
 	Log                        checkpoint.Log
 	Machine                    *state.Machine
 	History                    *checkpoint.History
-	Identity                   cluster.Identity
 	MemberID                   uint64
 	LogRetention, PollInterval time.Duration
 	GetServingPeers            func() []registry.Record
@@ -109,11 +107,6 @@ func (c *Collector) IsResponsible() bool {
 func (c *Collector) collectGarbage(ctx context.Context) (hasMoreWork bool, err error) {
 	if err := c.hashes.UpdateFrom(c.config.Log.GetCatalog(), c.config.History.GetHash); err != nil {
 		c.config.Logger.Warn("cannot save the hashes of checkpoints", "error", err)
-	}
-	if c.config.Identity.InitialSettings.FeatureVersion >= command.FeatureBoundedApply {
-		c.logCollector.AllowMarkerGapsAbove(0)
-	} else if c.config.Machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
-		c.logCollector.AllowMarkerGapsAbove(c.config.Machine.Position())
 	}
 	if err := c.proposeAll(ctx, c.findDamageReports()); err != nil || !c.IsResponsible() {
 		return false, err

@@ -16,7 +16,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/maintenance"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/replica/restore"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -75,7 +74,7 @@ func (m *Manager) newCollector(log catalogLog) *maintenance.Collector {
 	return maintenance.NewCollector(maintenance.CollectorConfig{
 		Scheduler: m.config.Scheduler, Logger: m.config.Logger, Store: m.store, Clock: m.config.Clock, LogStore: m.logStore,
 		Repository: m.repository, Registry: m.config.Registry, Log: log, Machine: m.machine, History: m.history,
-		Identity: m.config.Identity, MemberID: m.config.MemberID, LogRetention: m.config.LogRetention, PollInterval: m.config.Checkpoints.GetPollInterval(),
+		MemberID: m.config.MemberID, LogRetention: m.config.LogRetention, PollInterval: m.config.Checkpoints.GetPollInterval(),
 		CatalogChanged: m.collectorWakeup, MeasureCheckpointAge: log.replica.MeasureCheckpointAge, GetServingPeers: m.getServingPeers,
 	}, logCollector, m.directory.LoadCheckpointHashes())
 }
@@ -146,7 +145,7 @@ func (m *Manager) getServingPeers() (peers []registry.Record) {
 // getManifestChecksum implements checkpoint.Config.GetEntryChecksum.
 func (m *Manager) getManifestChecksum(position uint64) uint32 {
 	checksum, isKnown := m.applied.GetChecksum(position)
-	if !isKnown || m.machine.Settings().FeatureVersion < command.FeatureBoundedApply {
+	if !isKnown {
 		return 0
 	}
 	return checksum

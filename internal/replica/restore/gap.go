@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
@@ -14,15 +13,11 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
-// relayRetryDelay is how long a member waits for a checkpoint of release 0.1, which writes none for a gap.
-const relayRetryDelay = 5 * time.Second
-
-// waitForRepair returns nil once the entry that stop names is readable, the state is
-// above it, or peers should be asked for it again. It returns stop if no running member can write a checkpoint.
+// waitForRepair returns nil once the entry that stop names is readable, or the state is
+// above it. It returns stop if no running member can write a checkpoint.
 func (o *opener) waitForRepair(ctx context.Context, stop *datadir.StopError) error {
 	position, _ := logformat.ParseName(stop.Cause.Key)
 	o.config.UpdateProgress(func(progress *registry.Progress) { progress.DamagedPosition = position })
-	relayRetryTime := o.config.Scheduler.Now() + relayRetryDelay
 	for nextLogTime := o.config.Scheduler.Now(); o.database.machine == nil || o.database.machine.Position() < position; {
 		if condition, err := o.config.Auditor.ExamineEntry(ctx, position); err != nil {
 			return err
@@ -47,9 +42,6 @@ func (o *opener) waitForRepair(ctx context.Context, stop *datadir.StopError) err
 		case !slices.ContainsFunc(records, o.canRepair):
 			// The next start finds the gap again, unless a wrong member record was its only evidence.
 			return errors.Join(stop, o.config.Directory.ClearStop())
-		case o.database.machine != nil && o.config.Scheduler.Now() >= relayRetryTime && !slices.ContainsFunc(records, o.repairsOnReport):
-			// The log asks those peers for the entry again, since they may have connected too late, and otherwise reports the gap again.
-			return o.config.Directory.ClearStop()
 		case o.config.Scheduler.Now() >= nextLogTime:
 			nextLogTime = o.config.Scheduler.Now() + progressLogPeriod
 			o.config.Logger.Error("not serving until a running member has written a checkpoint above a missing or damaged log object (see `tailrace verify`)", "error", stop.Cause)
@@ -63,9 +55,4 @@ func (o *opener) waitForRepair(ctx context.Context, stop *datadir.StopError) err
 
 func (o *opener) canRepair(record registry.Record) bool {
 	return record.ID != o.MemberID && record.DamagedPosition == 0 && record.IsLive(o.Store.Clock.EstimateTime())
-}
-
-// repairsOnReport is false for a member of release 0.1, whose record has no cluster ID.
-func (o *opener) repairsOnReport(record registry.Record) bool {
-	return o.canRepair(record) && record.ClusterID != 0
 }
