@@ -224,7 +224,6 @@ linters:
         path: ^(internal/(log/logformat|log/logstore|testing)|tests)/
       # It decodes entries from peers.
       - { linters: [forbidigo], text: logformat\.DecodeEntry, path: ^internal/log/relay\.go$ }
-      - { linters: [forbidigo], text: use of .logformat\., path: ^internal/replica/.*/ } # Temporary
       - linters: [forbidigo]
         text: use of .(time|context|rand|os|vfs)\.
         path-except: ^internal/(base/(codec|keyrange|localfs)|log/(integrity/|logformat/|logstore/|pacing/|probing/|retention/|topology/)?[^/]+$|objectstore/(retry|storeclock)/|replica|state|testing/simulation)

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/replica/audit"
@@ -75,10 +75,10 @@ func listGaps(objects []logstore.ObjectInfo, first, last uint64) (gaps []gap) {
 }
 
 // findWitness returns the highest position that checkpoints, member records or the last entry show as committed.
-func (b *Bucket) findWitness(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logstore.ObjectInfo) (log.Witness, error) {
-	var witnesses []log.Witness
+func (b *Bucket) findWitness(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logstore.ObjectInfo) (integrity.Witness, error) {
+	var witnesses []integrity.Witness
 	for _, described := range descriptions {
-		witnesses = append(witnesses, log.Witness{Position: described.ProvenPosition, Key: checkpoint.FormatVerifiedKey(described.ID)})
+		witnesses = append(witnesses, integrity.Witness{Position: described.ProvenPosition, Key: checkpoint.FormatVerifiedKey(described.ID)})
 	}
 	positions := make([]uint64, len(objects))
 	for index, object := range objects {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -87,14 +87,14 @@ func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry logforma
 
 // FindWitness returns the highest position that witnesses, member records or the
 // last entry among positions, which are in ascending order, show as committed.
-func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, records []registry.Record, positions []uint64) (log.Witness, error) {
-	var lastEntry log.Witness
+func (s *Source) FindWitness(ctx context.Context, witnesses []integrity.Witness, records []registry.Record, positions []uint64) (integrity.Witness, error) {
+	var lastEntry integrity.Witness
 	lacksPredecessor := false
 	for _, position := range slices.Backward(positions) {
 		if entry, isValid, err := s.ReadEntry(ctx, position); err != nil {
-			return log.Witness{}, err
+			return integrity.Witness{}, err
 		} else if isValid {
-			lastEntry = log.Witness{Position: entry.GetProvenPosition(), Key: logformat.FormatName(position)}
+			lastEntry = integrity.Witness{Position: entry.GetProvenPosition(), Key: logformat.FormatName(position)}
 			lacksPredecessor = entry.Predecessor.Position == 0
 			break
 		}
@@ -105,7 +105,7 @@ func (s *Source) FindWitness(ctx context.Context, witnesses []log.Witness, recor
 		readErr = cmp.Or(readErr, err)
 		return isValid
 	})
-	highest := slices.MaxFunc(slices.Concat([]log.Witness{lastEntry}, witnesses, []log.Witness{record}), func(a, b log.Witness) int { return cmp.Compare(a.Position, b.Position) })
+	highest := slices.MaxFunc(slices.Concat([]integrity.Witness{lastEntry}, witnesses, []integrity.Witness{record}), func(a, b integrity.Witness) int { return cmp.Compare(a.Position, b.Position) })
 	if lacksPredecessor {
 		hole, err := s.findSuspectHole(ctx, highest.Position, positions)
 		return cmp.Or(hole, highest), cmp.Or(readErr, err)
@@ -124,7 +124,7 @@ type Tail struct {
 	Position uint64
 	// Committed bounds the positions at which a missing entry is a gap. Positions
 	// are claimed in parallel, so a higher one may just not have been written yet.
-	Committed log.Witness
+	Committed integrity.Witness
 }
 
 // FindTail lists only the log above the newest checkpoint and above knownPosition, which is committed.
@@ -142,9 +142,9 @@ func (s *Source) FindTail(ctx context.Context, knownPosition uint64) (Tail, erro
 	if err != nil {
 		return Tail{}, err
 	}
-	witnesses := []log.Witness{{Position: newest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(newest.ID)}}
+	witnesses := []integrity.Witness{{Position: newest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(newest.ID)}}
 	for _, report := range reports {
-		witnesses = append(witnesses, log.Witness{Position: report.Position, Key: report.Key})
+		witnesses = append(witnesses, integrity.Witness{Position: report.Position, Key: report.Key})
 	}
 	tail := Tail{Position: max(newest.Position, knownPosition)}
 	var positions []uint64

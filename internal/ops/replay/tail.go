@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/replica/audit"
 )
@@ -22,16 +22,16 @@ const (
 
 // findSuspectHole is for entries that name no predecessor. It returns a witness for the first hole above
 // committed that members would suspect to be a gap, and that stays vacant. positions are in ascending order.
-func (s *Source) findSuspectHole(ctx context.Context, committed uint64, positions []uint64) (log.Witness, error) {
+func (s *Source) findSuspectHole(ctx context.Context, committed uint64, positions []uint64) (integrity.Witness, error) {
 	for index, position := range positions[:max(len(positions)-suspectEntryCount+1, 0)] {
 		for hole := committed + 1; hole < position; hole++ {
 			if isOccupied, err := s.waitUntilOccupied(ctx, hole); !isOccupied {
-				return log.Witness{Position: hole, Key: fmt.Sprintf("a run of %d later entries", len(positions)-index)}, err
+				return integrity.Witness{Position: hole, Key: fmt.Sprintf("a run of %d later entries", len(positions)-index)}, err
 			}
 		}
 		committed = max(committed, position)
 	}
-	return log.Witness{}, nil
+	return integrity.Witness{}, nil
 }
 
 // waitUntilOccupied returns false after holeTimeout, or once ctx has ended.

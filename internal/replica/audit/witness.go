@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -65,7 +65,7 @@ func NewWitnesses(config WitnessesConfig) *Witnesses {
 //
 // A record of release 0.1 has no cluster ID, and may be left from a deleted cluster
 // under the same prefix. It counts only if hasEntry confirms its position.
-func FindRecordWitness(records []registry.Record, clusterID uint64, now time.Time, hasEntry func(position uint64) bool) (witness log.Witness) {
+func FindRecordWitness(records []registry.Record, clusterID uint64, now time.Time, hasEntry func(position uint64) bool) (witness integrity.Witness) {
 	records = slices.DeleteFunc(slices.Clone(records), func(record registry.Record) bool { return cmp.Or(record.ClusterID, clusterID) != clusterID })
 	slices.SortStableFunc(records, func(a, b registry.Record) int { return cmp.Compare(getReportedPosition(b), getReportedPosition(a)) })
 	for _, record := range records {
@@ -92,8 +92,8 @@ func hasServed(record registry.Record) bool {
 	return record.IsReady || record.IsStopped && record.DamagedPosition == 0 && record.AppliedPosition != 0
 }
 
-func newRecordWitness(record registry.Record, position uint64) log.Witness {
-	return log.Witness{Position: position, Key: registry.FormatKey(record.ID), WrittenAt: cmp.Or(record.ModifiedAt, record.WrittenAt)}
+func newRecordWitness(record registry.Record, position uint64) integrity.Witness {
+	return integrity.Witness{Position: position, Key: registry.FormatKey(record.ID), WrittenAt: cmp.Or(record.ModifiedAt, record.WrittenAt)}
 }
 
 func getReportedPosition(record registry.Record) uint64 {
@@ -110,8 +110,8 @@ func isEntryOfCluster(ctx context.Context, store *logstore.Store, position uint6
 }
 
 // ListWitnesses implements log.Config.ListWitnesses.
-func (w *Witnesses) ListWitnesses(ctx context.Context) ([]log.Witness, error) {
-	witnesses := []log.Witness{{}, {}, {Position: w.config.Applied.GetLastPosition(), Key: w.config.Applied.Path(), IsProof: true}}
+func (w *Witnesses) ListWitnesses(ctx context.Context) ([]integrity.Witness, error) {
+	witnesses := []integrity.Witness{{}, {}, {Position: w.config.Applied.GetLastPosition(), Key: w.config.Applied.Path(), IsProof: true}}
 	group, ctx := scheduler.NewGroup(ctx, w.config.Scheduler)
 	group.Go(func() (err error) {
 		witnesses[0], err = w.waitForWitness(ctx, w.readCheckpointWitness)
@@ -119,19 +119,21 @@ func (w *Witnesses) ListWitnesses(ctx context.Context) ([]log.Witness, error) {
 	})
 	group.Go(func() (err error) {
 		latestWriteTimes := w.listExpectedRecords()
-		witnesses[1], err = w.waitForWitness(ctx, func(ctx context.Context) (log.Witness, error) { return w.readRecordWitness(ctx, latestWriteTimes) })
+		witnesses[1], err = w.waitForWitness(ctx, func(ctx context.Context) (integrity.Witness, error) {
+			return w.readRecordWitness(ctx, latestWriteTimes)
+		})
 		return err
 	})
 	err := group.Wait()
 	return witnesses, err
 }
 
-func (w *Witnesses) readCheckpointWitness(ctx context.Context) (log.Witness, error) {
+func (w *Witnesses) readCheckpointWitness(ctx context.Context) (integrity.Witness, error) {
 	manifest, err := w.config.Repository.FindNewestManifest(ctx)
 	if errors.Is(err, retry.ErrUnreadable) && manifest.ID <= w.config.Machine.Catalog().CountFinished() {
-		return log.Witness{}, nil // This member has applied the checkpoint's verification, which follows its position.
+		return integrity.Witness{}, nil // This member has applied the checkpoint's verification, which follows its position.
 	}
-	return log.Witness{Position: manifest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(manifest.ID), IsProof: true}, err
+	return integrity.Witness{Position: manifest.GetProvenPosition(), Key: checkpoint.FormatVerifiedKey(manifest.ID), IsProof: true}, err
 }
 
 // listExpectedRecords returns the IDs of this member and of those that were live when it last saw
@@ -150,7 +152,7 @@ func (w *Witnesses) listExpectedRecords() map[uint64]time.Time {
 // readRecordWitness applies FindRecordWitness to the bucket. The record of a killed member
 // looks like that of a serving one for a while. If only such an older record contradicts the witness,
 // a starting member therefore waits until it is written again, or has expired.
-func (w *Witnesses) readRecordWitness(ctx context.Context, latestWriteTimes map[uint64]time.Time) (log.Witness, error) {
+func (w *Witnesses) readRecordWitness(ctx context.Context, latestWriteTimes map[uint64]time.Time) (integrity.Witness, error) {
 	var firstRecords []registry.Record
 	for {
 		records, err := registry.ReadRecordsIncluding(ctx, w.config.Store, latestWriteTimes)
@@ -158,7 +160,7 @@ func (w *Witnesses) readRecordWitness(ctx context.Context, latestWriteTimes map[
 			err = nil
 		}
 		if err != nil {
-			return log.Witness{}, err
+			return integrity.Witness{}, err
 		}
 		if w.config.IsReady() {
 			// At a start they show that the copy is incomplete.
@@ -177,7 +179,7 @@ func (w *Witnesses) readRecordWitness(ctx context.Context, latestWriteTimes map[
 			}
 			return foundEntries[position]
 		}
-		findWitness := func(now time.Time) log.Witness {
+		findWitness := func(now time.Time) integrity.Witness {
 			return FindRecordWitness(records, w.config.ClusterID, now, hasEntry)
 		}
 		// No record is live at the zero time.
@@ -195,7 +197,7 @@ func (w *Witnesses) readRecordWitness(ctx context.Context, latestWriteTimes map[
 			w.config.Logger.Warn("a member record is ahead of the log; waiting for another member to show that it still serves", "key", aheadKey)
 		}
 		if err := w.config.Scheduler.Sleep(ctx, ReportPollInterval); err != nil {
-			return log.Witness{}, err
+			return integrity.Witness{}, err
 		}
 	}
 }
@@ -246,7 +248,7 @@ func hasNewHeartbeat(previous, current []registry.Record) bool {
 }
 
 // waitForWitness repeats read while the witness is unreadable, because it may be the only one of lost entries.
-func (w *Witnesses) waitForWitness(ctx context.Context, read func(context.Context) (log.Witness, error)) (log.Witness, error) {
+func (w *Witnesses) waitForWitness(ctx context.Context, read func(context.Context) (integrity.Witness, error)) (integrity.Witness, error) {
 	for {
 		witness, err := read(ctx)
 		if !errors.Is(err, retry.ErrUnreadable) {
@@ -254,7 +256,7 @@ func (w *Witnesses) waitForWitness(ctx context.Context, read func(context.Contex
 		}
 		w.config.Logger.Error("cannot confirm the end of the log without an object that the store cannot read (repair it, or delete it to accept the log as it is)", "error", err)
 		if err := w.config.Scheduler.Sleep(ctx, witnessRetryDelay); err != nil {
-			return log.Witness{}, err
+			return integrity.Witness{}, err
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
@@ -31,6 +32,7 @@ type Config struct {
 	Scheduler  scheduler.Scheduler
 	Repository *Repository
 	Log        Log
+	LogStore   *logstore.Store
 	History    *History
 	Logger     *slog.Logger
 	MemberID   uint64

@@ -14,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -90,7 +92,8 @@ func (c *testCluster) startMember(ctx context.Context, member *testMember) {
 	fs, repository := vfs.NewMem(), newRepository(member.process, member.client)
 	checkpointer := NewCheckpointer(Config{
 		Policy: testPolicy, Scheduler: member.process, Repository: repository, Log: testLog{c, member.process},
-		History: member.history, Logger: repository.store.Logger, MemberID: member.id, FS: fs, Directory: "snapshot",
+		LogStore: logstore.New(repository.store, cluster.Identity{SegmentSize: 8}),
+		History:  member.history, Logger: repository.store.Logger, MemberID: member.id, FS: fs, Directory: "snapshot",
 		CatalogChanged: member.process.NewSignal(), GetDamagedPosition: func() uint64 { return 0 },
 		WriteSnapshot: func(directory string) (uint64, uint64, error) {
 			member.snapshots[c.position] = maps.Clone(member.files)

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
@@ -30,12 +30,13 @@ func (p Policy) computeUploadRate(current catalog.Catalog) int64 {
 }
 
 // measureLogAge returns the age of the oldest entry, up to the interval, so that restarts do not postpone the first checkpoint.
-func (c *Checkpointer) measureLogAge(ctx context.Context) time.Duration {
-	objects, _ := c.config.Repository.store.List(ctx, logformat.KeyPrefix, 1) // It fails only when ctx ends.
-	if len(objects) == 0 {
-		return 0
-	}
-	return min(max(c.config.Repository.store.Clock.EstimateTime().Sub(objects[0].LastModified), 0), c.config.Interval)
+func (c *Checkpointer) measureLogAge(ctx context.Context) (age time.Duration) {
+	// After an error, the interval starts now.
+	_ = c.config.LogStore.ScanPositions(ctx, 1, logstore.MaxPosition, func(oldest logstore.ObjectInfo) bool {
+		age = min(max(c.config.Repository.store.Clock.EstimateTime().Sub(oldest.LastModified), 0), c.config.Interval)
+		return false
+	})
+	return age
 }
 
 // saveEarlyProgress saves the progress of a process that may not live until its first report.

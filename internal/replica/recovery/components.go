@@ -96,6 +96,7 @@ func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
 	return checkpoint.NewCheckpointer(checkpoint.Config{
 		Policy: m.config.Checkpoints, Scheduler: m.config.Scheduler, Repository: m.repository, Log: log, History: m.history,
 		Logger: m.config.Logger, MemberID: m.config.MemberID, FS: m.directory.FS(), Directory: m.directory.GetPath(datadir.SnapshotName),
+		LogStore:         m.logStore,
 		CatalogChanged:   m.checkpointerWakeup,
 		RestoredFiles:    m.database.Origin().RestoredFiles,
 		IsDatabaseNew:    m.database.Origin().IsNew,

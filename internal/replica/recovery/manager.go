@@ -15,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/log/retention"
@@ -159,7 +160,7 @@ func (m *Manager) RecordEntries(entries []logformat.Entry) error {
 }
 
 // ListWitnesses implements log.Config.ListWitnesses.
-func (m *Manager) ListWitnesses(ctx context.Context) ([]log.Witness, error) {
+func (m *Manager) ListWitnesses(ctx context.Context) ([]integrity.Witness, error) {
 	return m.witnesses.ListWitnesses(ctx)
 }
 
