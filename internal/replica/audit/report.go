@@ -148,6 +148,14 @@ type StopReports struct {
 	config StopReportsConfig
 	// unlistedReportTimes holds, by key, when each unlisted report was first found.
 	unlistedReportTimes map[string]time.Time
+	// expiryTimes are monotonic times.
+	expiryTimes map[reportVersion]time.Duration
+}
+
+// reportVersion tells a report from a later one of the same member.
+type reportVersion struct {
+	key       string
+	writtenAt int64
 }
 
 // NewStopReports sends no request.
@@ -227,14 +235,17 @@ func (s *StopReports) CheckStart(ctx context.Context, position uint64) error {
 	}
 }
 
-// DeleteExpired is for a serving member.
+// DeleteExpired deletes the reports that this member has seen for reportLifetime while it served. No date shortens that time.
 func (s *StopReports) DeleteExpired(ctx context.Context) error {
 	reports, err := s.listDatedReports(ctx)
 	if err != nil {
 		return err
 	}
+	now, previousTimes := s.config.Store.Scheduler.Now(), s.expiryTimes
+	s.expiryTimes = map[reportVersion]time.Duration{}
 	for _, report := range reports {
-		if s.config.Store.Clock.EstimateTime().Sub(report.WrittenAt).Abs() > reportLifetime {
+		version := reportVersion{report.Key, report.WrittenAt.UnixMilli()}
+		if s.expiryTimes[version] = cmp.Or(previousTimes[version], now+reportLifetime); now >= s.expiryTimes[version] {
 			if err := s.deleteReport(ctx, report.Key); err != nil {
 				return err
 			}

@@ -44,3 +44,17 @@ func TestStopReportBlocksNoServingClusterAndExpires(t *testing.T) {
 		})
 	}
 }
+
+func TestDateStepDoesNotExpireStopReport(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.requireWrites(f.members[0])
+		f.bucket.Set("stops/00000000000000ff", []byte(`{"format_version":1,"cluster_id":"1","position":1}`))
+		f.sleepFor(30 * time.Second)
+		f.bucket.Faults.DateOffset = time.Hour
+		f.members[0].stop() // Only a new process follows the step at once.
+		f.startMember(f.members[0])
+		f.sleepFor(4 * time.Minute)
+		assert.Len(f.t, f.bucket.ListKeys("stops/"), 1)
+		f.waitUntil(2*time.Minute, "the report expires", func() bool { return len(f.bucket.ListKeys("stops/")) == 0 })
+	})
+}
