@@ -43,7 +43,7 @@ func (s *snapshot) hasAgeClock() bool { return s.clock.isStarted }
 
 // AcceptsClockReadings reports whether every member can decode a command with a ClockReading.
 func (m *Machine) AcceptsClockReadings() bool {
-	return m.committed.Load().settings.FeatureVersion >= command.FeatureAgeClock
+	return m.committed.Load().rules.usesAgeClock
 }
 
 // AgeClock returns the age clock as of the last applied entry.

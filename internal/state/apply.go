@@ -138,7 +138,7 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	}
 	writeRecord(batch, []byte{prefixProgress}, a.encodeProgress)
 	writeRecord(batch, []byte{prefixBatches}, a.batches.encode)
-	if a.meter.isEnabled {
+	if a.rules.metersWork {
 		writeRecord(batch, []byte{prefixDebt}, a.meter.encodeDebt)
 	}
 	if a.hasAgeClock() {
@@ -177,7 +177,7 @@ func (a *applier) applyEntry(entry *Entry, applied *Applied) error {
 	if entry.Position != a.position+1 {
 		return fmt.Errorf("entry has position %d, expected %d", entry.Position, a.position+1)
 	}
-	if !a.hasAgeClock() && a.settings.FeatureVersion >= command.FeatureAgeClock {
+	if !a.hasAgeClock() && a.rules.usesAgeClock {
 		if err := a.startAgeClock(); err != nil {
 			return err
 		}
@@ -301,7 +301,7 @@ func (a *applier) applyCommand(c *command.Command, batchExpiresAt int64) (proto.
 	a.identity, a.clientAddress, a.proxiedCaller, a.plannedPutBytes = c.Identity, c.ClientAddress, c.Annotations.ProxiedCaller, 0
 	a.requestID = c.RequestID
 	a.resetPlannedAccounts()
-	a.isRepeat, a.query.keepsLeases = false, a.settings.FeatureVersion >= command.FeatureStrictApply
+	a.isRepeat, a.query.keepsLeases = false, a.rules.keepsLeasesInKeysOnly
 	err := a.validateCommand(c)
 	if err == nil && batchExpiresAt-c.DelayMillis < a.logTime {
 		err = rpctypes.ErrGRPCTimeout
@@ -354,7 +354,7 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	case command.KindLeaseGrant:
 		return a.grantLease(c.LeaseGrant)
 	case command.KindLeaseRevoke:
-		if a.isStrict() {
+		if a.rules.prioritizesDeletions {
 			a.meter.prioritizeCommand() // The puts of its keys have paid for it.
 		}
 		err := a.revokeLease(c.LeaseRevoke.ID)
@@ -376,11 +376,10 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 		if err := a.checkPendingCorrection(c.Settings); err != nil {
 			return nil, err
 		}
-		if err := a.migrateState(c.Settings.FeatureVersion); err != nil {
+		if err := a.migrateState(c.Settings); err != nil {
 			return nil, err
 		}
-		a.settings = *c.Settings
-		a.meter.configure(&a.settings)
+		a.setSettings(*c.Settings)
 		a.configurePrefixQuotas()
 		a.setCompactionRequest(compactionRequest{})
 		a.writeHashedRecord([]byte{prefixSettings}, a.settings.Encode)

@@ -51,7 +51,7 @@ type attachedKeys struct {
 // costs more than a command may, so that no limit ever refuses a revocation.
 // With mustFitExpiryWork, it also does so if they cost more than expiryWork.
 func (a *applier) measureAttachedKeys(id int64, mustFitExpiryWork bool) (attachedKeys, error) {
-	if !a.meter.isEnabled {
+	if !a.rules.defersAllDeletions {
 		return attachedKeys{}, nil
 	}
 	const keyCost = lookupCost + writeCost

@@ -11,21 +11,14 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
-// updateAuth rewrites the whole auth state below FeatureBoundedApply. From it,
-// the first change converts that one record to many, and later ones write a few.
+// updateAuth writes a few records. The first change of a state that is one record converts it to many.
 func (a *applier) updateAuth(c *command.Command) error {
 	operation := c.Auth
-	if a.settings.FeatureVersion < command.FeatureBoundedApply && !a.auth.HasRecords() {
-		next, err := a.auth.Apply(operation)
-		if err != nil {
-			return err
-		}
-		a.setAuth(next)
-		a.writeHashedRecord([]byte{prefixAuth}, next.Encode)
-		return nil
+	if !a.rules.splitsAuthRecords && !a.auth.HasRecords() {
+		return a.rewriteAuthRecord(operation)
 	}
 	// The name of a user is the key of its record.
-	if operation.Kind == auth.UserAdd && a.meter.isEnabled && int64(len(operation.User)) > a.meter.maxKeyBytes {
+	if operation.Kind == auth.UserAdd && a.rules.limitsKeySize && int64(len(operation.User)) > a.meter.maxKeyBytes {
 		return a.newKeySizeError("user name", len(operation.User))
 	}
 	if err := a.meter.reserve(work{keys: int64(min(a.auth.CountVisitedRoles(operation.User), auth.MaxRolesPerUser))}); err != nil {

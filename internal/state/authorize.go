@@ -30,7 +30,7 @@ func (a *applier) authorize(c *command.Command) error {
 	if !a.auth.IsEnabled() {
 		return a.auth.CheckAuthRequirement(a.identity)
 	}
-	if a.settings.FeatureVersion >= command.FeatureStrictApply {
+	if a.rules.authorizesEveryCommand {
 		// A client's change of the settings always has ExpectedSettings.
 		if c.Settings != nil && c.ExpectedSettings != (command.Settings{}) {
 			return a.auth.CheckAdmin(a.identity)
@@ -89,7 +89,7 @@ func (a *applier) authorizePut(request *pb.PutRequest) error {
 		return nil
 	}
 	denial := a.authorizeLease(request.Lease)
-	if denial == nil || a.requestID == "" || !a.isStrict() || !errors.Is(denial, rpctypes.ErrGRPCPermissionDenied) {
+	if denial == nil || a.requestID == "" || !a.rules.exemptsRetries || !errors.Is(denial, rpctypes.ErrGRPCPermissionDenied) {
 		return denial
 	}
 	// executeOnce never executes a command whose ID has a record, and a response reveals nothing about the lease's other keys.
@@ -108,13 +108,13 @@ func (a *applier) authorizeLease(id int64) error {
 	if err := a.auth.CheckAuthenticated(a.identity); err != nil {
 		return err
 	}
-	lease, writer := a.leases[id], leaseWriter{permissions: a.auth, user: a.identity.User, isMetered: a.meter.isEnabled}
+	lease, writer := a.leases[id], leaseWriter{permissions: a.auth, user: a.identity.User, isMetered: a.rules.metersWork}
 	if lease == nil || lease.authorized == writer && a.position <= lease.authorizedThrough {
 		return nil
 	}
 	lastPosition := uint64(math.MaxUint64)
 	err := authorizeLeaseWrite(a.auth, a.identity, a.batch, id, func(cost int64) error {
-		if !a.meter.isEnabled {
+		if !a.rules.metersWork {
 			return nil
 		}
 		lastPosition = a.position

@@ -53,7 +53,7 @@ func (a *applier) findSources(key []byte, size int64) (sources [sourceKindCount 
 	// Without authentication this source would hold every client, so the address replaces the user.
 	if user != "" {
 		addSource(mixHash(userHash), 64)
-	} else if a.isStrict() && a.clientAddress.IsValid() {
+	} else if a.rules.attributesChurnToHosts && a.clientAddress.IsValid() {
 		host := a.clientAddress.Addr().As16()
 		hostHash := xxhash.Sum64(host[:])
 		addSource(hostHash, 64)
@@ -82,7 +82,7 @@ func (c *churnSketch) estimateHistory(source churnSource, historyBytes int64) in
 // getFreeQuota reports whether churn is limited at the present use of the quota.
 func (a *applier) getFreeQuota() (freeBytes int64, isLimited bool) {
 	freeBytes = a.settings.QuotaBytes - a.getUsedBytes(a.batch.Stats())
-	return freeBytes, a.meter.isEnabled && freeBytes < a.settings.QuotaBytes/2
+	return freeBytes, a.rules.limitsChurn && freeBytes < a.settings.QuotaBytes/2
 }
 
 // checkChurn refuses a put whose source holds too much history for the space that it would leave.

@@ -91,7 +91,7 @@ func (s *snapshot) hasLargeUnmarkedHistory(stats mvcc.Stats) bool {
 	for _, prefixBytes := range s.settings.PrefixQuotas.ToMap() {
 		quotaBytes = min(quotaBytes, prefixBytes)
 	}
-	return s.isStrict() && s.settings.AutoCompaction && min(stats.HistoryBytes, stats.TotalHistoryBytes-s.markedHistoryBytes) > quotaBytes/markCount
+	return s.rules.marksRecentHistory && s.settings.AutoCompaction && min(stats.HistoryBytes, stats.TotalHistoryBytes-s.markedHistoryBytes) > quotaBytes/markCount
 }
 
 func (s *snapshot) isShortOfSpace(stats mvcc.Stats) bool {

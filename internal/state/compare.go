@@ -94,7 +94,7 @@ func (q *query) evaluateCompare(compare *pb.Compare) (bool, error) {
 // reserveCompareScan reserves a part of the scan of a range comparison.
 func (q *query) reserveCompareScan(cost work, isProven bool) error {
 	if !isProven {
-		if q.comparer.scanned = q.comparer.scanned.plus(cost); q.meter.isEnabled && q.comparer.scanned.exceeds(maxCompareScan) {
+		if q.comparer.scanned = q.comparer.scanned.plus(cost); q.meter.enforcesLimits && q.comparer.scanned.exceeds(maxCompareScan) {
 			return ErrProofRequired
 		}
 	}
@@ -252,7 +252,7 @@ func isReadable(stats mvcc.Stats, revision int64) bool {
 func (a *applier) loadProof(c *command.Command) error {
 	a.query.comparer = comparer{}
 	proof := c.CompareProof
-	if proof == nil || !a.meter.isEnabled || a.position-proof.Position > maxProofAge || !isReadable(a.batch.Stats(), proof.Revision) {
+	if proof == nil || !a.rules.metersWork || a.position-proof.Position > maxProofAge || !isReadable(a.batch.Stats(), proof.Revision) {
 		return nil
 	}
 	compares := command.ListRangeCompares(c.Txn)
@@ -260,7 +260,7 @@ func (a *applier) loadProof(c *command.Command) error {
 		return nil
 	}
 	update := updateCounterexamples
-	if a.settings.FeatureVersion >= command.FeatureStrictApply {
+	if a.rules.replacesCounterexamples {
 		update = replaceCounterexamples
 	}
 	counterexamples, err := update(a.batch, compares, proof, func(cost work) error {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -98,7 +97,7 @@ func (f *FutureRequests) getCeiling() int64 {
 
 // loadRequests makes a new state refuse every UUIDv7 that has taken effect in the source of summary, whatever the
 // date of the restore. That date only adds a floor, for the IDs that the source applied later. It updates start.
-func loadRequests(loader metadataLoader, summary Summary, featureVersion uint64, start *progress) error {
+func loadRequests(loader metadataLoader, summary Summary, rules rules, start *progress) error {
 	if summary.RequestFloor == 0 {
 		return nil // etcd has no request IDs.
 	}
@@ -120,10 +119,10 @@ func loadRequests(loader metadataLoader, summary Summary, featureVersion uint64,
 			return err
 		}
 	}
-	if featureVersion < command.FeatureAgeClock {
+	if !rules.usesAgeClock {
 		restored.untrackedEnd = start.requestFloor // It stands for responseAges.initialFloor.
 	}
-	if featureVersion < command.FeatureBoundedApply && !slices.ContainsFunc(restored.evictedSpans, func(span timeSpan) bool { return span.end > start.requestFloor }) {
+	if !rules.tracksEvictions && !slices.ContainsFunc(restored.evictedSpans, func(span timeSpan) bool { return span.end > start.requestFloor }) {
 		return nil // The record would claim that evictions are tracked.
 	}
 	return loadRecord(loader, []byte{prefixCalendar}, restored.encode)

@@ -65,7 +65,7 @@ func (m *Machine) PredictDateBounds(entry *Entry) (DateBounds, error) {
 	s := m.applier.snapshot
 	logTime := s.getLogTime(entry.Timestamp)
 	if !s.hasAgeClock() {
-		if s.settings.FeatureVersion < command.FeatureAgeClock {
+		if !s.rules.usesAgeClock {
 			s.logTime = logTime
 			return s.getDateBounds(), nil
 		}

@@ -6,7 +6,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -54,10 +53,10 @@ func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
 		return a.meter.reserve(work{keys: writeCost})
 	}
 	a.hasPrepaidDeletions = a.hasDeletionBacklog()
-	if a.isStrict() {
+	if a.rules.prioritizesDeletions {
 		a.meter.waiveOnce(rangeDeletionCost) // checkDeletionBacklog still bounds the tombstones.
 	}
-	if err := a.meter.reserve(work{keys: tinyDeletionCost}); err != nil || !a.meter.isEnabled {
+	if err := a.meter.reserve(work{keys: tinyDeletionCost}); err != nil || !a.rules.metersWork {
 		return err
 	}
 	if scanned, err := a.scanKeyWork(request.Key, request.RangeEnd, scanWork.isTiny); err != nil || scanned.isTiny() {
@@ -70,7 +69,7 @@ func (a *applier) checkDeleteRange(request *pb.DeleteRangeRequest) error {
 }
 
 func (a *applier) hasDeletionBacklog() bool {
-	return a.meter.isEnabled && a.batch.CountPendingDeletions() > backlogDeletionCount
+	return a.rules.defersAllDeletions && a.batch.CountPendingDeletions() > backlogDeletionCount
 }
 
 // checkDeletionBacklog makes a command wait that has no room to delete a small range
@@ -118,16 +117,16 @@ func (a *applier) recordDeletion(deleted *mvccpb.KeyValue) {
 
 // deferDeletion returns the number of keys that it deleted, which is zero if the request does not qualify.
 func (a *applier) deferDeletion(request *pb.DeleteRangeRequest) (int64, error) {
-	minCount, deleteRange := int64(a.getDeferredDeletionKeys()), a.batch.DeferDeleteRange
+	minCount, deleteRange := int64(a.getDeferredDeletionKeys()), a.batch.DeleteRangeDeferredV2
 	switch {
 	case len(request.RangeEnd) == 0:
 		return 0, nil
-	case a.meter.isEnabled:
+	case a.rules.defersAllDeletions:
 		if isReserved, err := a.reserveImmediateDeletion(request, minCount); isReserved || err != nil {
 			return 0, err
 		}
 		minCount, deleteRange = 1, a.deleteWithShortBounds
-	case request.PrevKv || a.settings.FeatureVersion < command.FeatureDeferredDeletion:
+	case request.PrevKv || !a.rules.defersRangeDeletions:
 		return 0, nil
 	}
 	deletedCount, err := deleteRange(request.Key, request.RangeEnd, minCount)
@@ -180,7 +179,7 @@ func (a *applier) reserveImmediateDeletion(request *pb.DeleteRangeRequest, keyLi
 // isIdleStep reports whether this entry does a large step of deferred work. From FeatureBoundedApply, a
 // client's command prevents that, because members can mistake a slow store for an idle log.
 func (a *applier) isIdleStep() bool {
-	return a.hasDeletionStep && (!a.meter.isEnabled || !a.hasClientCommand)
+	return a.hasDeletionStep && (!a.rules.metersWork || !a.hasClientCommand)
 }
 
 // advanceDeletions runs after each entry. The log paces it, not a local clock,
@@ -198,7 +197,7 @@ func (a *applier) advanceDeletions() error {
 		keyLimit = max(keyLimit/busyStepDivisor, 1)
 	}
 	a.uncommittedStepCount++
-	if !a.meter.isEnabled {
+	if !a.rules.metersWork {
 		return a.batch.AdvanceDeletions(keyLimit, a.recordDeferredDeletion)
 	}
 	for keyBytes := 0; ; {

@@ -64,7 +64,7 @@ func (a *applier) holdForRetries(timestamp, revision int64) {
 func (a *applier) expireRetryHolds(lacksSpace bool) {
 	previousCount := len(a.holds.retries)
 	kept := slices.DeleteFunc(a.holds.retries, func(hold retryHold) bool {
-		isExpendable := lacksSpace && (!a.isStrict() || a.isFromWrongDate(hold.end))
+		isExpendable := lacksSpace && (!a.rules.keepsRetryHolds || a.isFromWrongDate(hold.end))
 		return hold.end <= a.requestFloor || isExpendable && hold.revision < a.batch.Stats().CompactedRevision
 	})
 	if len(kept) != previousCount {

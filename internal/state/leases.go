@@ -104,8 +104,8 @@ func (l *Lease) decode(r *codec.Reader) {
 }
 
 // selectStoredDate returns the RenewedDate to store under settings.
-func selectStoredDate(settings command.Settings, date int64) int64 {
-	if settings.FeatureVersion < command.FeatureBoundedApply {
+func selectStoredDate(rules rules, date int64) int64 {
+	if !rules.storesRenewalDate {
 		return 0
 	}
 	return date
@@ -172,8 +172,8 @@ func (a *applier) renewLease(id int64) int64 {
 	if lease == nil {
 		return 0
 	}
-	lease.RenewedPosition, lease.RenewedDate = a.position, selectStoredDate(a.settings, a.getDate())
-	if a.settings.FeatureVersion >= command.FeatureStrictApply {
+	lease.RenewedPosition, lease.RenewedDate = a.position, selectStoredDate(a.rules, a.getDate())
+	if a.rules.datesLeasesByEntry {
 		lease.RenewedDate = a.entryTimestamp
 	}
 	lease.ClockStart = ClockNotStarted
@@ -185,7 +185,7 @@ func (a *applier) renewLease(id int64) int64 {
 // repeatGrant completes the stored response to a retry, and reports whether its lease exists. From FeatureStrictApply it
 // promises no TTL, so that the proposer renews the lease only if a client still waits. A late hedge then does not extend it.
 func (a *applier) repeatGrant(grant *pb.LeaseGrantResponse) bool {
-	if a.settings.FeatureVersion < command.FeatureStrictApply {
+	if !a.rules.repeatsGrantWithoutRenewal {
 		return a.renewLease(grant.ID) != 0
 	}
 	grant.TTL = 0
@@ -237,7 +237,7 @@ func (a *applier) expireLeases(expiry *command.LeaseExpire) error {
 	}
 	a.meter.raiseAllowance(expiryWork)
 	// The first lease would otherwise wait for an entry without debt, which costly commands can always take first.
-	mustFitExpiryWork := a.settings.FeatureVersion >= command.FeatureStrictApply && a.meter.allowance == expiryWork && !a.hasDeletionBacklog()
+	mustFitExpiryWork := a.rules.prioritizesDeletions && a.meter.allowance == expiryWork && !a.hasDeletionBacklog()
 	for _, id := range expiry.IDs {
 		if lease := a.leases[id]; lease == nil || lease.RenewedPosition > expiry.Position {
 			continue

@@ -111,7 +111,7 @@ func (a *applier) deleteUnusedTick(cohort *LeaseCohort) {
 }
 
 func (a *applier) advanceLeaseClock(tick *command.LeaseTick) {
-	isBounded := a.settings.FeatureVersion >= command.FeatureBoundedApply
+	isBounded := a.rules.startsLeaseCohorts
 	// An entry has at most one tick record.
 	if tick.Sequence != a.leaseClock.TickCount || isBounded && a.cohorts.selectForRenewal(a.position) != a.cohorts.open {
 		return
@@ -125,12 +125,8 @@ func (a *applier) advanceLeaseClock(tick *command.LeaseTick) {
 	}
 	if isBounded {
 		a.startOpenCohort()
-		return
-	}
-	for _, lease := range a.selectLeases(func(lease *leaseState) bool { return lease.ClockStart == ClockNotStarted }) {
-		lease.ClockStart = a.leaseClock.Millis
-		a.setCohort(lease, nil)
-		a.storeLease(lease)
+	} else {
+		a.startEachLease()
 	}
 }
 

@@ -7,8 +7,8 @@ import "github.com/nilvane/tailrace/internal/state/mvcc"
 // compactHistoryByLogTime runs before each entry.
 func (a *applier) compactHistoryByLogTime() error {
 	previousCount := len(a.marks)
-	hasNewMark := a.isStrict() && a.provisionalPosition != 0
-	if a.isStrict() && !hasNewMark && a.markRecentHistory() {
+	hasNewMark := a.rules.marksRecentHistory && a.provisionalPosition != 0
+	if a.rules.marksRecentHistory && !hasNewMark && a.markRecentHistory() {
 		hasNewMark, a.provisionalPosition = true, a.position-1
 	}
 	if hasNewMark {
@@ -18,7 +18,7 @@ func (a *applier) compactHistoryByLogTime() error {
 		return err
 	}
 	stats := a.batch.Stats()
-	if !a.isStrict() && a.needsMark(stats) {
+	if !a.rules.marksRecentHistory && a.needsMark(stats) {
 		hasNewMark, a.markedHistoryBytes = true, stats.TotalHistoryBytes
 		a.marks = append(a.marks, historyMark{time: a.logTime, revision: stats.Revision, totalHistoryBytes: stats.TotalHistoryBytes})
 	}

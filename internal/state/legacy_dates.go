@@ -33,7 +33,7 @@ var errCorrectionPending = status.Error(codes.FailedPrecondition,
 func (a *applier) checkPendingCorrection(next *command.Settings) error {
 	tracked := a.calendar
 	tracked.startTracking(a.requestFloor)
-	isRaise := a.settings.FeatureVersion < command.FeatureAgeClock && next.FeatureVersion >= command.FeatureAgeClock
+	isRaise := !a.rules.usesAgeClock && newRules(next).usesAgeClock
 	if isRaise && tracked.untrackedEnd-a.entryTimestamp > RequestWindow.Milliseconds()+maxUntrackedLeadMillis {
 		return errCorrectionPending
 	}
@@ -41,18 +41,18 @@ func (a *applier) checkPendingCorrection(next *command.Settings) error {
 }
 
 func (a *applier) correctTime(correction *command.TimeCorrection) {
-	if a.settings.FeatureVersion < command.FeatureBoundedApply || a.hasAgeClock() || correction.Offset <= a.calendar.timeOffset {
+	if !a.rules.appliesTimeCorrections || a.hasAgeClock() || correction.Offset <= a.calendar.timeOffset {
 		return
 	}
 	a.calendar.startTracking(a.requestFloor)
 	correctedMillis := correction.Offset - a.calendar.timeOffset
 	a.calendar.timeOffset = correction.Offset
 	// An ID that was accepted before the jump is at most one window ahead of that date.
-	if end := correction.AheadSince + RequestWindow.Milliseconds(); !a.isStrict() || a.calendar.untrackedEnd-end > maxUntrackedLeadMillis {
+	if end := correction.AheadSince + RequestWindow.Milliseconds(); !a.rules.discountsDateReturns || a.calendar.untrackedEnd-end > maxUntrackedLeadMillis {
 		a.calendar.untrackedEnd = min(a.calendar.untrackedEnd, end)
 	}
 	a.requestFloor = min(a.requestFloor, a.computeRequestFloor())
-	if a.isStrict() {
+	if a.rules.discountsDateReturns {
 		a.storeAuth(a.auth.SettleDisputedDates(a.getDate()))
 		a.expectDateReturn(correctedMillis)
 	}
@@ -76,7 +76,7 @@ func (s *snapshot) isBelowLegacyFloor(timestamp int64) bool {
 // selectLegacyCredentialDates takes Annotations.HostDate.
 func (a *applier) selectLegacyCredentialDates(hostDate int64) (date, disputedDate int64) {
 	switch date = a.getDate(); {
-	case !a.isStrict():
+	case !a.rules.datesCredentials:
 		return 0, 0
 	case hostDate-date > maxCredentialLagMillis:
 		return hostDate, 0

@@ -42,6 +42,7 @@ type Options struct {
 type snapshot struct {
 	progress
 	settings command.Settings
+	rules    rules
 	alarms   []alarm
 	auth     *auth.State
 	catalog  catalog.Catalog
@@ -115,7 +116,7 @@ func openMachine(options Options, readOnly bool) (*Machine, error) {
 }
 
 func (o Options) validate() error {
-	if o.InitialSettings.FeatureVersion == 0 {
+	if o.InitialSettings == (command.Settings{}) {
 		return fmt.Errorf("the options of the state in %s have no InitialSettings", o.Directory)
 	}
 	return nil
@@ -178,7 +179,8 @@ func (m *Machine) load(readOnly bool) error {
 	}
 	defer view.Close()
 	a := &m.applier
-	a.settings, a.leases = m.options.InitialSettings, map[int64]*leaseState{}
+	a.setSettings(m.options.InitialSettings)
+	a.leases = map[int64]*leaseState{}
 	a.responses, a.query.compareBuffer = newResponseStore(cmp.Or(m.options.bucketLimits, defaultBucketLimits)), new(mvcc.ReadBuffer)
 	if err := a.readTimeRecords(view, m.options.ClusterID); err != nil {
 		return err
@@ -197,14 +199,13 @@ func (m *Machine) load(readOnly bool) error {
 		{prefixChurn, a.churn.decode},
 		{prefixResponseUsage, a.responseUsage.decode},
 		{prefixCompactionRequest, a.compactionRequest.decode},
-		{prefixSettings, func(r *codec.Reader) { a.settings = command.DecodeSettings(r) }},
+		{prefixSettings, func(r *codec.Reader) { a.setSettings(command.DecodeSettings(r)) }},
 	} {
 		if _, err := readRecord(view, []byte{record.prefix}, record.decode); err != nil {
 			return err
 		}
 	}
 	a.responseBytes, a.hasRetryHolds = a.responseUsage.sumBytes(), len(a.holds.retries) > 0
-	a.meter.configure(&a.settings)
 	a.query.meter, a.query.isInWrite, a.eventLimit = &a.meter, true, defaultEventLimit
 	if a.auth, err = readAuth(view); err != nil {
 		return err

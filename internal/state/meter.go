@@ -62,10 +62,10 @@ func (w work) times(factor int64) work { return work{w.keys * factor, w.bytes * 
 func (w work) exceeds(limit work) bool { return w.keys > limit.keys || w.bytes > limit.bytes }
 
 // workMeter bounds the work of each command and entry (journal/bounded-apply.md).
-// What it is charged must depend on the log alone. Below FeatureBoundedApply it
+// What it is charged must depend on the log alone. Without enforcesLimits it
 // counts, but never refuses or defers.
 type workMeter struct {
-	isEnabled                bool
+	enforcesLimits           bool
 	commandLimit, entryLimit work
 	maxKeyBytes              int64
 	// command and entry are the work of the current command and entry so far.
@@ -90,14 +90,14 @@ type workMeter struct {
 
 func (m *workMeter) configure(settings *command.Settings) {
 	limits := settings.WorkLimits.WithDefaults()
-	m.isEnabled = settings.FeatureVersion >= command.FeatureBoundedApply
+	m.enforcesLimits = newRules(settings).metersWork
 	m.commandLimit, m.entryLimit = work{limits.CommandKeys, limits.CommandBytes}, work{limits.EntryKeys, limits.EntryBytes}
 	m.maxKeyBytes = limits.KeyBytes
 }
 
 // startEntry repays debt for the log time since the previous entry.
 func (m *workMeter) startEntry(elapsedMillis int64) {
-	if m.entry = (work{}); !m.isEnabled {
+	if m.entry = (work{}); !m.enforcesLimits {
 		return
 	}
 	if elapsedMillis >= idleMillis {
@@ -126,7 +126,7 @@ func (m *workMeter) finishCommand(hasFailed bool) {
 	if hasFailed {
 		m.add(work{bytes: -m.copyBytes})
 	}
-	if total := m.command.plus(m.exempted).plus(work{keys: -m.putKeys - m.waivedKeys}); m.isEnabled && total.exceeds(smallWork) {
+	if total := m.command.plus(m.exempted).plus(work{keys: -m.putKeys - m.waivedKeys}); m.enforcesLimits && total.exceeds(smallWork) {
 		m.debt = m.debt.plus(total)
 	}
 }
@@ -175,7 +175,7 @@ func (m *workMeter) addToEntry(done work) { m.entry = m.entry.plus(done) }
 
 // addStoredResponse bounds the rate at which small requests can write large responses to disk.
 func (m *workMeter) addStoredResponse(size int64) {
-	if m.isEnabled && size > trivialWork.bytes {
+	if m.enforcesLimits && size > trivialWork.bytes {
 		m.debt.bytes += size
 	}
 }
@@ -191,11 +191,11 @@ func (m *workMeter) reserveBackground(needed work) bool {
 }
 
 // isThrottled reports whether the current command may use less than its limit.
-func (m *workMeter) isThrottled() bool { return m.isEnabled && m.allowance != m.commandLimit }
+func (m *workMeter) isThrottled() bool { return m.enforcesLimits && m.allowance != m.commandLimit }
 
 // hasRoom reports whether the current command may do more work in this entry.
 func (m *workMeter) hasRoom(more work) bool {
-	return !m.isEnabled || !m.command.plus(more).exceeds(m.allowance)
+	return !m.enforcesLimits || !m.command.plus(more).exceeds(m.allowance)
 }
 
 // reserve records work that the current command needs, or returns a refusal or
@@ -244,7 +244,7 @@ func newLimitError(format string, limit int64, setting string) error {
 
 // isEntryExhausted reports whether work that can wait should be left to a later entry.
 func (m *workMeter) isEntryExhausted() bool {
-	return m.isEnabled && m.entry.exceeds(m.entryLimit.times(exhaustionFactor))
+	return m.enforcesLimits && m.entry.exceeds(m.entryLimit.times(exhaustionFactor))
 }
 
 func (m *workMeter) encodeDebt(w *codec.Writer) {

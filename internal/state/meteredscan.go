@@ -8,7 +8,7 @@ import (
 
 // getMeteredBatch returns nil outside apply, and below FeatureBoundedApply.
 func (q *query) getMeteredBatch() *mvcc.Batch {
-	if batch, isApply := q.reader.(*mvcc.Batch); isApply && q.meter.isEnabled {
+	if batch, isApply := q.reader.(*mvcc.Batch); isApply && q.meter.enforcesLimits {
 		return batch
 	}
 	return nil

@@ -1,6 +1,10 @@
 package state
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/nilvane/tailrace/internal/state/command"
+)
 
 // migration converts data that was stored below featureVersion to the rules of that version.
 // Data reaches a version by a raise or by a restore, and both must leave the same logical state.
@@ -37,8 +41,8 @@ func selectMigrations(oldVersion, newVersion uint64) iter.Seq[migration] {
 	}
 }
 
-func (a *applier) migrateState(newVersion uint64) error {
-	for m := range selectMigrations(a.settings.FeatureVersion, newVersion) {
+func (a *applier) migrateState(next *command.Settings) error {
+	for m := range selectMigrations(a.settings.FeatureVersion, next.FeatureVersion) {
 		if err := m.migrateState(a); err != nil {
 			return err
 		}
@@ -46,9 +50,9 @@ func (a *applier) migrateState(newVersion uint64) error {
 	return nil
 }
 
-// Migrate returns the summary with the data that Create stores at newVersion.
-func (s Summary) Migrate(newVersion uint64) Summary {
-	for m := range selectMigrations(s.Settings.FeatureVersion, newVersion) {
+// Migrate returns the summary with the data that Create stores under next.
+func (s Summary) Migrate(next *command.Settings) Summary {
+	for m := range selectMigrations(s.Settings.FeatureVersion, next.FeatureVersion) {
 		if m.migrateContents != nil {
 			m.migrateContents(&s)
 		}

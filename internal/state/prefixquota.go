@@ -233,7 +233,7 @@ func (a *applier) checkPrefixQuotas(key []byte, valueSize int64) error {
 				"tailrace: prefix %q has used its quota of %d bytes, with %d of keys and values and %d of history; "+
 					"delete keys and compact, or raise it with tailrace settings --prefix-quota", account.prefix, account.quotaBytes, liveBytes, historyBytes)}
 		}
-		if a.isStrict() {
+		if a.rules.countsPlannedPuts {
 			if account.plannedBytes == 0 {
 				a.plannedAccounts = append(a.plannedAccounts, account)
 			}

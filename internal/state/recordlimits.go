@@ -27,7 +27,7 @@ const (
 
 func (a *applier) hasLeaseSpace() bool {
 	freeBytes, _ := a.getFreeQuota()
-	return !a.isStrict() || recordBytes*a.leaseCount/leaseQuotaFactor <= freeBytes
+	return !a.rules.chargesRecords || recordBytes*a.leaseCount/leaseQuotaFactor <= freeBytes
 }
 
 // requestCompactionForRecords follows a refusal by a limit that rises with the free part of the quota.
@@ -39,7 +39,7 @@ func (a *applier) requestCompactionForRecords() {
 
 // checkPermanentIDSpace precedes the first use of a request ID that is not a UUIDv7.
 func (a *applier) checkPermanentIDSpace() error {
-	if !a.isStrict() || recordBytes*a.requestIDCount < a.settings.QuotaBytes/permanentIDQuotaDivisor {
+	if !a.rules.chargesRecords || recordBytes*a.requestIDCount < a.settings.QuotaBytes/permanentIDQuotaDivisor {
 		return nil
 	}
 	return status.Errorf(codes.ResourceExhausted,
@@ -54,7 +54,7 @@ func (a *applier) reserveRefusalRecord(id requestID) bool {
 		limitBytes = min(limitBytes, maxAlarmRefusalBytes)
 	}
 	switch {
-	case !a.isStrict():
+	case !a.rules.recordsRefusals:
 		return false
 	case !id.isUUIDv7:
 		return recordBytes*a.requestIDCount <= limitBytes
@@ -83,7 +83,7 @@ func (a *applier) markUnrecordedRefusal(c *command.Command, id requestID, err er
 
 // AnnotateRefusal reports whether apply can record a member's own refusal of c. If so, c must be proposed.
 func (m *Machine) AnnotateRefusal(c *command.Command, refusal error) bool {
-	if c.RequestID == "" || status.Code(refusal) != codes.ResourceExhausted || !m.committed.Load().isStrict() {
+	if c.RequestID == "" || status.Code(refusal) != codes.ResourceExhausted || !m.committed.Load().rules.recordsRefusals {
 		return false
 	}
 	c.Annotations.Refusal = status.Convert(refusal).Message()

@@ -246,7 +246,7 @@ func (a *applier) executeOnce(c *command.Command) (proto.Message, error) {
 		return nil, a.markUnrecordedRefusal(c, id, refusal)
 	}
 	record = requestRecord{user: c.Identity.User, fingerprint: fingerprint, revision: a.batch.Stats().Revision, date: a.getDate()}
-	if a.isStrict() {
+	if a.rules.recordsRefusals {
 		record.code = status.Code(refusal) // The permanent record must not pass for that of an applied write.
 	}
 	if !id.isUUIDv7 {
@@ -273,14 +273,14 @@ func (a *applier) recordResponse(c *command.Command, id requestID, response prot
 		record.response = responseWhole
 		a.entryResponseBytes += budget.peak
 		a.meter.addStoredResponse(budget.peak)
-	case !a.meter.isEnabled:
+	case !a.rules.storesResponseOutlines:
 		return nil
 	default:
 		if !budget.isExceeded() {
 			response = proto.Clone(response) // The first attempt keeps the keys and values.
 		}
 		record.response, record.baseRevision = responseOutline, baseRevision
-		if a.isStrict() {
+		if a.rules.keepsLeasesInKeysOnly {
 			record.response = responseStrictOutline
 		}
 		a.holdForRetries(id.timestamp, newDeferredResponse(c, response, baseRevision, record.revision).oldestRevision)
@@ -376,7 +376,7 @@ func (a *applier) evictResponses() error {
 	previousFloor := a.requestFloor
 	a.requestFloor = floor
 	defer a.releaseEvictedResponses()
-	isTracked := a.settings.FeatureVersion >= command.FeatureBoundedApply
+	isTracked := a.rules.tracksEvictions
 	if isTracked && !a.calendar.isTracking {
 		a.calendar.startTracking(previousFloor)
 		a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)

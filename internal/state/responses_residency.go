@@ -100,7 +100,7 @@ func (r *residency) selectLoadWeight(number, date int64) *int {
 // admitBucket returns ErrDeferred unless the current entry may use the bucket of a timestamp.
 func (a *applier) admitBucket(unixMillis int64) error {
 	s, number := &a.responses, unixMillis/bucketMillis
-	if !a.meter.isEnabled {
+	if !a.rules.boundsResponseBuckets {
 		return nil
 	}
 	if getDistance(number, a.getDate()) > distantMillis && !slices.Contains(s.distantBuckets, number) {
@@ -127,7 +127,7 @@ func (a *applier) admitBucket(unixMillis int64) error {
 // useBucket returns the bucket of a timestamp, which it makes resident from FeatureBoundedApply on.
 func (a *applier) useBucket(unixMillis int64) (*responseBucket, error) {
 	bucket, err := a.responses.openBucket(a.batch, unixMillis, a.position)
-	if err == nil && a.meter.isEnabled && !bucket.isResident {
+	if err == nil && a.rules.boundsResponseBuckets && !bucket.isResident {
 		bucket.isResident = true
 		*a.responses.selectLoadWeight(bucket.number, a.getDate()) += bucket.getWeight()
 		writeRecord(a.batch, formatBucketKey(prefixResident, bucket.number, nil), func(w *codec.Writer) { w.WriteUint(residencyFormatVersion) })
@@ -186,7 +186,7 @@ func (s *responseStore) dropBucket(batch *mvcc.Batch, number int64) {
 // finishResponses runs at the end of each entry.
 func (a *applier) finishResponses() error {
 	s := &a.responses
-	if a.chunkCount += s.finishEntry(a.batch); !a.meter.isEnabled {
+	if a.chunkCount += s.finishEntry(a.batch); !a.rules.boundsResponseBuckets {
 		s.trimIndex(a.position)
 		return nil
 	}

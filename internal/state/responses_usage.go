@@ -35,14 +35,12 @@ type responseUsage struct {
 	isDirty      bool
 }
 
-func (s *snapshot) isStrict() bool { return s.settings.FeatureVersion >= command.FeatureStrictApply }
-
 // hasResponseSpace reports whether byteCount more bytes of stored responses are within limitBytes.
 func (a *applier) hasResponseSpace(byteCount, limitBytes int64) bool {
 	if a.hasAlarm(pb.AlarmType_NOSPACE) {
 		limitBytes = min(limitBytes, maxAlarmResponseBytes)
 	}
-	return !a.isStrict() || a.responseBytes+byteCount <= limitBytes
+	return !a.rules.chargesRecords || a.responseBytes+byteCount <= limitBytes
 }
 
 // getQuotaForResponses returns the bytes of the quota that all other data leaves.
@@ -83,7 +81,7 @@ func (a *applier) checkResponseSpace(c *command.Command) error {
 
 // chargeResponse counts byteCount toward the quota for as long as a request with timestamp is remembered.
 func (a *applier) chargeResponse(timestamp, byteCount int64) {
-	if !a.isStrict() {
+	if !a.rules.chargesRecords {
 		return
 	}
 	usage, end := &a.responseUsage, getHoldEnd(timestamp)

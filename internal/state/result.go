@@ -41,7 +41,7 @@ func newInlineBudget(freeBytes, freeKeyCount int64) responseBudget {
 
 // newStoredBudget returns the budget within which every member builds the response to a request ID.
 func (a *applier) newStoredBudget() responseBudget {
-	if !a.meter.isEnabled {
+	if !a.rules.storesResponseOutlines {
 		return responseBudget{limit: min(maxStoredResponseBytes, maxEntryResponseBytes-a.entryResponseBytes), keyLimit: noKeyLimit}
 	}
 	limit := int64(maxStoredResponseBytes)

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"errors"
-	"sync/atomic"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
@@ -16,7 +15,7 @@ import (
 // its first attempt. executeOnce never executes it. Members leave the size of a transaction with an ID to this check too.
 func (a *applier) validateCommand(c *command.Command) error {
 	refusal := c.Validate(a.settings.WorkLimits)
-	if c.RequestID == "" || !a.isStrict() {
+	if c.RequestID == "" || !a.rules.exemptsRetries {
 		return refusal
 	}
 	if refusal == nil && c.Txn != nil && int64(proto.Size(c.Txn)) > a.settings.WorkLimits.GetRequestBytes() {
@@ -38,7 +37,7 @@ func IsLimitError(err error) bool {
 }
 
 // AnswerOversizedWrite returns the result of c, which exceeds the present limits: refusal, unless its request ID has a record.
-// isAnswered is false for a retry that apply will answer, which needs FeatureStrictApply.
+// isAnswered is false for a retry that apply will answer.
 func (m *Machine) AnswerOversizedWrite(c *command.Command, refusal error) (result Result, isAnswered bool) {
 	var record requestRecord
 	switch found, err := m.readRequest(c.RequestID, &record); {
@@ -46,28 +45,8 @@ func (m *Machine) AnswerOversizedWrite(c *command.Command, refusal error) (resul
 		result.Err = cmp.Or(err, refusal)
 	case !record.matchesRequest(c, computeFingerprint(c, new(codec.Writer))):
 		result.Err = ErrRequestIDReused
-	case m.committed.Load().isStrict():
-		return Result{}, false
 	default:
-		result.Response, result.Err = m.decodeStoredResponse(c, &record)
-		if result.Err == nil && record.response.isOutline() {
-			// The hold for retries keeps its history.
-			result = Result{Deferred: newDeferredResponse(c, result.Response, record.baseRevision, record.revision)}
-			result.Deferred.isReleased = new(atomic.Bool)
-		}
+		return Result{}, false
 	}
 	return result, true
-}
-
-func (m *Machine) decodeStoredResponse(c *command.Command, record *requestRecord) (proto.Message, error) {
-	permissions := m.Auth()
-	err := permissions.CheckUser(c.Identity)
-	for _, read := range appendReturnedRanges(nil, c) {
-		err = cmp.Or(err, permissions.CheckRead(c.Identity, read.Key, read.RangeEnd))
-	}
-	if err = cmp.Or(err, record.getError()); err != nil {
-		return nil, err
-	}
-	response := newEmptyResponse(c)
-	return response, proto.Unmarshal(record.body, response)
 }

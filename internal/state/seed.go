@@ -8,7 +8,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state/catalog"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -16,7 +15,7 @@ import (
 type Seed struct {
 	Position uint64
 	LogTime  int64
-	// Revision is above that of the contents, unless a Mirror continues from it. Older revisions count as compacted.
+	// Revision is above that of the contents, unless an EventImporter continues from it. Older revisions count as compacted.
 	Revision int64
 	// CheckpointID is the checkpoint that will hold the state.
 	CheckpointID uint64
@@ -29,16 +28,16 @@ func Create(options Options, seed Seed, contents Contents) error {
 	if err := options.validate(); err != nil {
 		return err
 	}
-	summary := contents.GetSummary().Migrate(options.InitialSettings.FeatureVersion)
+	summary := contents.GetSummary().Migrate(&options.InitialSettings)
 	return mvcc.Load(options.toStoreOptions(), seed.Revision, func(loader *mvcc.Loader) error {
 		if seed.Revision == summary.Revision {
-			loader.AcceptKeysAtRevision() // Mirror.HideSeedRevision follows.
+			loader.AcceptKeysAtRevision() // EventImporter.HideSeedRevision follows.
 		}
 		start := progress{
 			clusterID: options.ClusterID, hash: options.ClusterID, position: seed.Position, logTime: seed.LogTime,
 			leaseCount: int64(len(summary.LeaseTTLs)),
 		}
-		if err := loadRequests(loader, summary, options.InitialSettings.FeatureVersion, &start); err != nil {
+		if err := loadRequests(loader, summary, newRules(&options.InitialSettings), &start); err != nil {
 			return err
 		}
 		if err := contents.ScanRequestIDs(func(id, record []byte) error {
@@ -48,7 +47,7 @@ func Create(options Options, seed Seed, contents Contents) error {
 		}); err != nil {
 			return err
 		}
-		if err := loadLeases(loader, summary.LeaseTTLs, options.InitialSettings, start); err != nil {
+		if err := loadLeases(loader, summary.LeaseTTLs, newRules(&options.InitialSettings), start); err != nil {
 			return err
 		}
 		if err := contents.ScanKeys(func(keyValue *mvccpb.KeyValue) error {
@@ -72,8 +71,8 @@ func Create(options Options, seed Seed, contents Contents) error {
 }
 
 // loadLeases gives each lease its full TTL, as etcd does after a restart.
-func loadLeases(loader metadataLoader, ttls map[int64]int64, settings command.Settings, start progress) error {
-	if len(ttls) > 0 && settings.FeatureVersion >= command.FeatureStrictApply {
+func loadLeases(loader metadataLoader, ttls map[int64]int64, rules rules, start progress) error {
+	if len(ttls) > 0 && rules.datesLeasesByEntry {
 		if err := loadRecord(loader, activationKey, new(LeaseActivation{IsPending: true}).encode); err != nil {
 			return err
 		}
@@ -82,7 +81,7 @@ func loadLeases(loader metadataLoader, ttls map[int64]int64, settings command.Se
 		if id == 0 || ttl <= 0 {
 			return fmt.Errorf("lease has ID %x and TTL %d, expected a non-zero ID and a positive TTL", id, ttl)
 		}
-		lease := Lease{TTL: ttl, RenewedPosition: start.position, RenewedDate: selectStoredDate(settings, start.logTime), ClockStart: ClockNotStarted}
+		lease := Lease{TTL: ttl, RenewedPosition: start.position, RenewedDate: selectStoredDate(rules, start.logTime), ClockStart: ClockNotStarted}
 		if err := loadRecord(loader, formatLeaseKey(prefixLease, id, nil), lease.encode); err != nil {
 			return err
 		}

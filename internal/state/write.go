@@ -43,7 +43,7 @@ func (a *applier) checkPut(request *pb.PutRequest) error {
 
 // checkKeySize refuses a long key unless it exists, so that lowering the limit leaves stored keys usable.
 func (a *applier) checkKeySize(key []byte) error {
-	if !a.meter.isEnabled || int64(len(key)) <= a.meter.maxKeyBytes {
+	if !a.rules.limitsKeySize || int64(len(key)) <= a.meter.maxKeyBytes {
 		return nil
 	}
 	if current, err := a.batch.Get(key, true); err != nil || current != nil {

@@ -51,7 +51,7 @@ type write struct{ key, value string }
 
 // deleteRange defers the deletion if the store allows it.
 func (f *fixture) deleteRange(batch *mvcc.Batch, keys keyRange) {
-	count, err := batch.DeferDeleteRange([]byte(keys.start), []byte(keys.end), 1)
+	count, err := batch.DeleteRangeDeferredV2([]byte(keys.start), []byte(keys.end), 1)
 	if count == 0 && err == nil {
 		_, err = batch.DeleteRange([]byte(keys.start), []byte(keys.end), false, nil)
 	}

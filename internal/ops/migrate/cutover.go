@@ -45,13 +45,13 @@ func (f *follower) stageQuietState(ctx context.Context) (sourceStatus, error) {
 	if err := f.applyThrough(ctx, before.revision); err != nil {
 		return before, err
 	}
-	stats := f.mirror.GetStats()
+	stats := f.importer.GetStats()
 	if stats.Revision != before.revision {
 		return before, fmt.Errorf("%w: its revision has moved from %d to %d", errSourceUnsettled, before.revision, stats.Revision)
 	} else if stats.KeyCount != before.keyCount {
 		return before, fmt.Errorf("%w: it has %d keys at revision %d, etcd has %d", errMismatch, stats.KeyCount, stats.Revision, before.keyCount)
 	}
-	if err := f.mirror.ReplaceLeasesAndAuth(before.leaseTTLs, f.permissions, f.Store.EstimateTime().UnixMilli()); err != nil {
+	if err := f.importer.ReplaceLeasesAndAuth(before.leaseTTLs, f.permissions, f.Store.EstimateTime().UnixMilli()); err != nil {
 		return before, err
 	}
 	if err := errors.Join(f.stageCheckpoint(ctx), scheduler.System{}.Sleep(ctx, time.Until(quietUntil))); err != nil {
@@ -72,7 +72,7 @@ func (f *follower) stageQuietState(ctx context.Context) (sourceStatus, error) {
 }
 
 func (f *follower) publishCheckpoint(ctx context.Context) error {
-	hasChanged, err := f.mirror.HideSeedRevision()
+	hasChanged, err := f.importer.HideSeedRevision()
 	if err == nil && hasChanged {
 		err = f.stageCheckpoint(ctx)
 	}

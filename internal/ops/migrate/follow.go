@@ -39,7 +39,7 @@ type FollowOptions struct {
 type follower struct {
 	FollowOptions
 	reserved *reservedStore
-	mirror   *state.Mirror
+	importer *state.EventImporter
 	upload   *seedUpload
 	changes  clientv3.WatchChan
 	// cancelWatch ends changes.
@@ -79,7 +79,7 @@ func Follow(ctx context.Context, options FollowOptions) (summary state.Summary, 
 	} else if difference := final.describeDifference(status); difference != "" {
 		return summary, 0, fmt.Errorf("the cluster is active, but lacks a change that etcd has accepted since the cut-over: %s", difference)
 	}
-	return state.Summary{Revision: final.revision, KeyCount: final.keyCount, LeaseTTLs: final.leaseTTLs, Auth: f.permissions}, f.mirror.GetStats().Revision, nil
+	return state.Summary{Revision: final.revision, KeyCount: final.keyCount, LeaseTTLs: final.leaseTTLs, Auth: f.permissions}, f.importer.GetStats().Revision, nil
 }
 
 func (f *follower) followUntilCutOver(ctx context.Context) (final sourceStatus, err error) {
@@ -97,7 +97,7 @@ func (f *follower) followUntilCutOver(ctx context.Context) (final sourceStatus, 
 	}
 	defer func() { err = errors.Join(err, machine.Close()) }()
 	// The snapshot is one member's local state, which can be behind the revision that another member reported.
-	if snapshotRevision := f.mirror.GetStats().Revision; snapshotRevision < revision {
+	if snapshotRevision := f.importer.GetStats().Revision; snapshotRevision < revision {
 		f.startWatch(ctx, snapshotRevision)
 	}
 	f.upload = newSeedUpload(f.Options, f.reserved, machine)
@@ -118,7 +118,7 @@ func (f *follower) followUntilCutOver(ctx context.Context) (final sourceStatus, 
 		case <-ticker.C:
 			if err = f.runMaintenance(ctx); time.Since(loggedAt) >= progressInterval {
 				loggedAt = time.Now()
-				stats := f.mirror.GetStats()
+				stats := f.importer.GetStats()
 				f.Logger.Info("following etcd", "revision", stats.Revision, "compacted_revision", stats.CompactedRevision, "keys", stats.KeyCount)
 			}
 		case <-f.CutOverRequests:
@@ -156,7 +156,7 @@ func (f *follower) loadSnapshot(ctx context.Context) (machine *state.Machine, er
 		if machine, err = createState(ctx, f.Options, summary.Revision, measured); err != nil {
 			return err
 		}
-		f.mirror, f.permissions, f.largestBytes = state.NewMirror(machine), summary.Auth, measured.largestBytes.Load()
+		f.importer, f.permissions, f.largestBytes = state.NewEventImporter(machine), summary.Auth, measured.largestBytes.Load()
 		replay := newProgress(f.Logger, "replaying etcd's history", "events", snapshot.CountHistory())
 		return snapshot.ScanHistory(func(events []*mvccpb.Event) error {
 			replay.addCount(len(events))
@@ -174,12 +174,12 @@ func (f *follower) applyEvents(events []*mvccpb.Event) error {
 		size := len(event.Kv.Key) + len(event.Kv.Value)
 		f.unstagedBytes, f.largestBytes = f.unstagedBytes+size, max(f.largestBytes, int64(size))
 	}
-	return f.mirror.ApplyEvents(events)
+	return f.importer.ApplyEvents(events)
 }
 
-// applyThrough applies events until the mirror has revision.
+// applyThrough applies events until the importer has revision.
 func (f *follower) applyThrough(ctx context.Context, revision int64) error {
-	for f.mirror.GetStats().Revision < revision {
+	for f.importer.GetStats().Revision < revision {
 		response, isOpen := <-f.changes
 		if err := f.applyResponse(ctx, response, isOpen); err != nil {
 			return err
@@ -211,10 +211,10 @@ func (f *follower) runMaintenance(ctx context.Context) error {
 	member, sourceErr := f.Source.dialCurrentMember(ctx, withoutLeases)
 	if sourceErr == nil {
 		defer member.Close()
-		compactedRevision, sourceErr = member.findCompactedRevision(ctx, f.mirror.GetStats())
+		compactedRevision, sourceErr = member.findCompactedRevision(ctx, f.importer.GetStats())
 	}
 	if sourceErr == nil {
-		if err := f.mirror.Compact(compactedRevision); err != nil {
+		if err := f.importer.Compact(compactedRevision); err != nil {
 			return err
 		}
 		var status authStatus

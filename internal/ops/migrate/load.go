@@ -131,7 +131,7 @@ func verifyState(ctx context.Context, options Options, source state.Contents, ma
 		return fmt.Errorf("read the loaded state as the root user: %w", err)
 	}
 	defer loaded.Close()
-	expected := summaryOverride{source, source.GetSummary().Migrate(options.Identity.InitialSettings.FeatureVersion)}
+	expected := summaryOverride{source, source.GetSummary().Migrate(&options.Identity.InitialSettings)}
 	if err := compareContents(expected, trackProgress(ctx, loaded, options.Logger, "comparing keys with the source")); err != nil || options.Verify == nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (f *follower) applyResponse(ctx context.Context, response clientv3.WatchRes
 		return f.resumeWatch(ctx, cmp.Or(ctx.Err(), response.Err(), errors.New("etcd has closed the watch")))
 	}
 	var events []*mvccpb.Event
-	appliedRevision := f.mirror.GetStats().Revision
+	appliedRevision := f.importer.GetStats().Revision
 	for _, event := range response.Events {
 		if event.Kv.ModRevision > appliedRevision { // The snapshot has the others.
 			events = append(events, event)
@@ -47,7 +47,7 @@ func (f *follower) applyResponse(ctx context.Context, response clientv3.WatchRes
 // resumeWatch starts a new watch unless cause is permanent. clientv3 resumes a watch only after the loss of
 // a connection. It ends the watch when its member has no leader, or when an election fails its login.
 func (f *follower) resumeWatch(ctx context.Context, cause error) error {
-	revision := f.mirror.GetStats().Revision
+	revision := f.importer.GetStats().Revision
 	if ctx.Err() != nil || errors.Is(cause, rpctypes.ErrCompacted) || errors.Is(cause, rpctypes.ErrAuthFailed) {
 		return fmt.Errorf("watch etcd after revision %d: %w", revision, cause)
 	}

@@ -10,14 +10,14 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-// maxPendingDeletions is the number of tombstones from which DeferDeleteRange
+// maxPendingDeletions is the number of tombstones from which DeleteRangeDeferredV2
 // declines. It affects Stats, so it must never change.
 const maxPendingDeletions = 32
 
-// DeferDeleteRange is DeleteRangeDeferred under the rules of feature version 2. It also
+// DeleteRangeDeferredV2 is DeleteRangeDeferred under the rules of feature version 2. It also
 // does nothing if the open transaction has changed a selected key, or if too many
 // deletions are pending.
-func (b *Batch) DeferDeleteRange(key, end []byte, minCount int64) (int64, error) {
+func (b *Batch) DeleteRangeDeferredV2(key, end []byte, minCount int64) (int64, error) {
 	if len(end) == 0 || len(b.queue) >= maxPendingDeletions || !b.mayHaveKeys(newKeyRange(key, end), minCount) ||
 		b.hasChangedInTransaction(newKeyRange(key, end)) {
 		return 0, nil

@@ -18,7 +18,7 @@ func openStoreForDeletion(t *testing.T) *Store {
 
 func deferDeletionOfAllKeys(t *testing.T, store *Store) Event {
 	return commitBatch(t, store, func(batch *Batch) {
-		count, err := batch.DeferDeleteRange([]byte{0}, []byte{0}, 1)
+		count, err := batch.DeleteRangeDeferredV2([]byte{0}, []byte{0}, 1)
 		require.NoError(t, err)
 		require.EqualValues(t, deferredKeyCount, count)
 	})[0]

@@ -76,7 +76,7 @@ func TestSpillOfMetadataKeepsRowsOfDeferredDeletion(t *testing.T) {
 	putKeys(t, store, 0, 100)
 	query := Query{Key: formatTestKey(0), End: formatTestKey(100), Revision: store.Revision()}
 	commitBatch(t, store, func(batch *Batch) {
-		_, err := batch.DeferDeleteRange(query.Key, query.End, 1)
+		_, err := batch.DeleteRangeDeferredV2(query.Key, query.End, 1)
 		require.NoError(t, err)
 		batch.EndTransaction()
 		require.NoError(t, batch.AdvanceDeletions(100, func(*mvccpb.KeyValue) error { return nil }))

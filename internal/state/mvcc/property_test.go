@@ -113,12 +113,12 @@ func (m *storeMachine) deferDeletion(t *rapid.T, batch *Batch) {
 		return
 	}
 	minCount, mayDecline := rapid.IntRange(1, 3).Draw(t, "minCount"), m.expected.inTransaction || len(m.expected.deferred) >= maxPendingDeletions
-	count, err := batch.DeferDeleteRange(key, end, int64(minCount))
+	count, err := batch.DeleteRangeDeferredV2(key, end, int64(minCount))
 	require.NoError(t, err)
 	if count > 0 || !mayDecline {
 		require.EqualValues(t, m.expected.deferDeletion(key, end, minCount), count)
 	}
-	m.mirror = append(m.mirror, func(b *Batch) { _, _ = b.DeferDeleteRange(key, end, int64(minCount)) })
+	m.mirror = append(m.mirror, func(b *Batch) { _, _ = b.DeleteRangeDeferredV2(key, end, int64(minCount)) })
 }
 
 func (m *storeMachine) advanceDeletions(t *rapid.T, batch *Batch) {

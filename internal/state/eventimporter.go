@@ -10,22 +10,24 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
-// Mirror advances a state from Create by the events of another store, with that store's
+// EventImporter advances a state from Create by the events of another store, with that store's
 // revisions. The state has no log yet, so nothing here passes through Apply.
-type Mirror struct {
+type EventImporter struct {
 	machine      *Machine
 	seedRevision int64
 }
 
-// NewMirror takes a machine that has applied nothing. Afterwards only the
+// NewEventImporter takes a machine that has applied nothing. Afterwards only the
 // machine's Checkpoint, GetManifestBounds, Store and Close may be used.
-func NewMirror(machine *Machine) *Mirror { return &Mirror{machine, machine.Revision()} }
+func NewEventImporter(machine *Machine) *EventImporter {
+	return &EventImporter{machine, machine.Revision()}
+}
 
 // GetStats returns the revisions and the key count.
-func (m *Mirror) GetStats() mvcc.Stats { return m.machine.store.Stats() }
+func (i *EventImporter) GetStats() mvcc.Stats { return i.machine.store.Stats() }
 
-func (m *Mirror) commitChanges(change func(*mvcc.Batch) error) error {
-	batch, err := m.machine.store.NewBatch()
+func (i *EventImporter) commitChanges(change func(*mvcc.Batch) error) error {
+	batch, err := i.machine.store.NewBatch()
 	if err != nil {
 		return err
 	}
@@ -40,8 +42,8 @@ func (m *Mirror) commitChanges(change func(*mvcc.Batch) error) error {
 
 // ApplyEvents applies all events of the next revisions. It fails if a revision is missing, or if a
 // key does not get the version and create revision of its event. The events must not be modified afterwards.
-func (m *Mirror) ApplyEvents(events []*mvccpb.Event) error {
-	return m.commitChanges(func(batch *mvcc.Batch) error {
+func (i *EventImporter) ApplyEvents(events []*mvccpb.Event) error {
+	return i.commitChanges(func(batch *mvcc.Batch) error {
 		for index, event := range events {
 			if index > 0 && event.Kv.ModRevision != events[index-1].Kv.ModRevision {
 				batch.EndTransaction()
@@ -82,23 +84,23 @@ func applyEvent(batch *mvcc.Batch, event *mvccpb.Event) error {
 	return nil
 }
 
-// Compact drops the history below revision, as far as the mirror has it.
-func (m *Mirror) Compact(revision int64) error {
-	stats := m.GetStats()
+// Compact drops the history below revision, as far as the state has it.
+func (i *EventImporter) Compact(revision int64) error {
+	stats := i.GetStats()
 	if revision = min(revision, stats.Revision); revision <= stats.CompactedRevision {
 		return nil
 	}
-	return m.commitChanges(func(batch *mvcc.Batch) error { return batch.Compact(revision) })
+	return i.commitChanges(func(batch *mvcc.Batch) error { return batch.Compact(revision) })
 }
 
 // ReplaceLeasesAndAuth sets what no event carries, as of logTime.
-func (m *Mirror) ReplaceLeasesAndAuth(leaseTTLs map[int64]int64, permissions *auth.State, logTime int64) error {
-	options := m.machine.options
+func (i *EventImporter) ReplaceLeasesAndAuth(leaseTTLs map[int64]int64, permissions *auth.State, logTime int64) error {
+	options := i.machine.options
 	// GetManifestBounds reports this time.
-	committed := *m.machine.committed.Load()
+	committed := *i.machine.committed.Load()
 	committed.logTime = max(committed.logTime, logTime)
-	m.machine.committed.Store(&committed)
-	return m.commitChanges(func(batch *mvcc.Batch) error {
+	i.machine.committed.Store(&committed)
+	return i.commitChanges(func(batch *mvcc.Batch) error {
 		var previousIDs []int64
 		start, err := readProgress(batch, options.ClusterID)
 		if err := cmp.Or(err, scanLeases(batch, func(lease Lease) { previousIDs = append(previousIDs, lease.ID) })); err != nil {
@@ -110,7 +112,7 @@ func (m *Mirror) ReplaceLeasesAndAuth(leaseTTLs map[int64]int64, permissions *au
 		start.leaseCount, start.logTime = int64(len(leaseTTLs)), committed.logTime
 		writeRecord(batch, []byte{prefixProgress}, start.encodeProgress)
 		writeRecord(batch, []byte{prefixAuth}, permissions.RenewTokenKey().Encode)
-		return loadLeases(batchLoader{batch}, leaseTTLs, options.InitialSettings, start)
+		return loadLeases(batchLoader{batch}, leaseTTLs, newRules(&options.InitialSettings), start)
 	})
 }
 
@@ -124,14 +126,14 @@ func (l batchLoader) SetMetadata(key, value []byte) error {
 // HideSeedRevision compacts the revision at which the state was created: the state has that
 // revision's keys, but not its events, which a watch from there would be owed. If no later revision
 // exists, it adds an empty one, after which ApplyEvents fails. It reports whether it has changed the state.
-func (m *Mirror) HideSeedRevision() (hasChanged bool, err error) {
-	if m.GetStats().CompactedRevision > m.seedRevision || m.seedRevision == 1 {
+func (i *EventImporter) HideSeedRevision() (hasChanged bool, err error) {
+	if i.GetStats().CompactedRevision > i.seedRevision || i.seedRevision == 1 {
 		return false, nil
 	}
-	return true, m.commitChanges(func(batch *mvcc.Batch) error {
-		if batch.Stats().Revision == m.seedRevision {
+	return true, i.commitChanges(func(batch *mvcc.Batch) error {
+		if batch.Stats().Revision == i.seedRevision {
 			batch.SkipRevision()
 		}
-		return batch.Compact(m.seedRevision + 1)
+		return batch.Compact(i.seedRevision + 1)
 	})
 }
