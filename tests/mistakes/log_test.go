@@ -248,3 +248,17 @@ func TestHealthShowsRefusedWrites(t *testing.T) {
 	setOutage("no member")
 	c.WaitReady()
 }
+
+func TestRaiseDoesNotFillGapThatARecordOfAnOldReleaseShows(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Release: testtool.FeatureVersion2Release})
+	store := c.Store.Open(t, devcluster.StoreURL)
+	putSequentialKeys(t, c.Members[0])
+	c.Members[0].Stop()
+	deletePositions(t, store, 50, 50)
+	empty := c.AddStoppedMember()
+	empty.Executable = testtool.BuildTailrace(t)
+	empty.Start()
+	requireGapIsReported(t, store, empty, 50)
+	require.False(t, empty.IsReady())
+}
