@@ -215,10 +215,14 @@ linters:
           msg: access files through the injected vfs.FS
         - pattern: ^logformat\.(FormatKey|ParseKey|KeyPrefix|DecodeEntry)$
           msg: access the log through package logstore, and use FormatName in messages
+        - pattern: ^command\.(\w*Feature\w+|Settings\.FeatureVersion)$
+          msg: use a named rule of state/rules.go
   exclusions:
     presets:
       - std-error-handling
     rules:
+      - { linters: [forbidigo], text: use a named rule, path-except: '^internal/state/[^/]+$' }
+      - { linters: [forbidigo], text: use a named rule, path: '^internal/state/(rules|migrations)\.go$' }
       - linters: [forbidigo]
         text: through package logstore
         path: ^(internal/(log/logformat|log/logstore|testing)|tests)/
