@@ -73,7 +73,7 @@ func TestRequestIDAppliesOnce(t *testing.T) {
 }
 
 func newNestedTxn(depth int) *pb.TxnRequest {
-	txn := &pb.TxnRequest{Success: []*pb.RequestOp{newDeleteOperation(testKey)}}
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: testKey}}}}}
 	for range depth - 1 {
 		txn = &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: txn}}}}
 	}

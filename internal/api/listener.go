@@ -17,6 +17,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/clientport"
 	"github.com/nilvane/tailrace/internal/api/gateway"
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
@@ -60,7 +61,7 @@ type Listener struct {
 	// hasCheckedAuth is set once a Server has started with needsAuthEnabled. Later ones, as after
 	// a restore, also start while authentication is disabled, and refuse each remote call.
 	hasCheckedAuth bool
-	lockCleanups   pendingCleanups
+	lockCleanups   lock.PendingCleanups
 
 	serverMutex sync.Mutex
 	server      *Server // nil while no generation is ready

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -38,7 +39,7 @@ func (f lockFixture) abandonLock(beforeRemoval func()) {
 	}
 	cancelled, cancel := context.WithCancel(f.t.Context())
 	cancel()
-	_, _, err := slowMember.acquireOwnership(cancelled, []byte("lock"), 2, nil)
+	err := slowMember.callLock(cancelled, "lock", 2)
 	require.ErrorIs(f.t, err, context.Canceled)
 	slowMember.tasks.Wait()
 }
@@ -63,10 +64,10 @@ func TestLockCallDoesNotAdoptKeyThatAnotherCallCreated(t *testing.T) {
 	waiting := f.startLock(t.Context(), 2)
 	f.waitForRevision(3)
 	// Both writes are in one entry, so the waiting call never finds its key missing.
-	f.backend.commitElsewhere(command.Command{DeleteRange: newDeleteOperation([]byte("lock/2")).GetRequestDeleteRange()}, newPutCommand("lock/2", ""))
+	f.backend.commitElsewhere(newDeleteCommand("lock/2"), newPutCommand("lock/2", ""))
 	require.EqualValues(t, 1, f.countKeys("lock/2"))
 	f.unlockKey("lock/1")
-	require.ErrorIs(t, <-waiting, errSessionExpired, "the creator of the key may still remove it")
+	require.ErrorIs(t, <-waiting, lock.ErrSessionExpired, "the creator of the key may still remove it")
 }
 
 func TestLastCancelledLockCallRemovesWaitingCandidate(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -62,7 +63,7 @@ func TestLockIsGrantedInOrder(t *testing.T) {
 
 	require.NoError(t, getError(f.client.Revoke(t.Context(), 3)))
 	f.unlockKey("lock/2")
-	require.ErrorIs(t, <-third, errSessionExpired)
+	require.ErrorIs(t, <-third, lock.ErrSessionExpired)
 	require.NoError(t, <-f.startLock(t.Context(), 0))
 }
 
@@ -89,7 +90,7 @@ func TestCancelledLockKeepsOnlyEarlierOwnership(t *testing.T) {
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	for name, expectedCount := range map[string]int64{"lock": 1, "free": 0} {
-		if _, _, err := f.server.acquireOwnership(cancelled, []byte(name), 1, nil); expectedCount == 0 {
+		if err := f.server.callLock(cancelled, name, 1); expectedCount == 0 {
 			require.Error(t, err, name)
 		}
 		require.Equal(t, expectedCount, testassert.RequireOK(f.client.Get(t.Context(), name+"/1"))(t).Count, name)
@@ -100,8 +101,8 @@ func TestElection(t *testing.T) {
 	f, ctx, name := startFixture(t), t.Context(), []byte("election")
 	elections := concurrencypb.NewElectionClient(f.dial())
 	query := &concurrencypb.LeaderRequest{Name: name}
-	require.ErrorIs(t, getError(elections.Leader(ctx, query)), errNoElectionLeader)
-	require.ErrorIs(t, getError(elections.Resign(ctx, &concurrencypb.ResignRequest{})), errLeaderKeyMissing)
+	require.ErrorIs(t, getError(elections.Leader(ctx, query)), lock.ErrNoLeader)
+	require.ErrorIs(t, getError(elections.Resign(ctx, &concurrencypb.ResignRequest{})), lock.ErrLeaderKeyMissing)
 
 	leader := testassert.RequireOK(elections.Campaign(ctx, &concurrencypb.CampaignRequest{Name: name, Value: []byte("a")}))(t).Leader
 	observer := testassert.RequireOK(elections.Observe(ctx, query))(t)
@@ -118,7 +119,7 @@ func TestElection(t *testing.T) {
 
 	require.NoError(t, getError(elections.Resign(ctx, &concurrencypb.ResignRequest{Leader: leader})))
 	require.NoError(t, <-successor)
-	require.ErrorIs(t, getError(elections.Proclaim(ctx, &concurrencypb.ProclaimRequest{Leader: leader})), errNotElectionLeader)
+	require.ErrorIs(t, getError(elections.Proclaim(ctx, &concurrencypb.ProclaimRequest{Leader: leader})), lock.ErrNotLeader)
 	for _, expected := range []string{"b", "c", "d"} {
 		require.Equal(t, expected, string(testassert.RequireOK(observer.Recv())(t).Kv.Value))
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -21,7 +22,7 @@ func (f lockFixture) newAttemptID() string {
 }
 
 func withAttempts(ctx context.Context, ids ...string) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, lockAttemptsKey, strings.Join(ids, ","))
+	return metadata.AppendToOutgoingContext(ctx, lock.AttemptsKey, strings.Join(ids, ","))
 }
 
 // newAttemptPut is the put of an attempt with lease 2 on another member.
@@ -75,7 +76,7 @@ func TestAbandonedAttemptKeepsKeyAndOrderOfItsSuccessor(t *testing.T) {
 
 func TestInvalidLockAttemptsAreRefused(t *testing.T) {
 	f := startWithdrawalFixture(t)
-	id, tooMany := f.newAttemptID(), make([]string, maxLockAttempts+1)
+	id, tooMany := f.newAttemptID(), make([]string, 17)
 	for index := range tooMany {
 		tooMany[index] = f.newAttemptID()
 	}

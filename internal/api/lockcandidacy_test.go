@@ -72,7 +72,7 @@ func TestPutWithUnknownOutcomeLeavesNoKey(t *testing.T) {
 			f := startWithdrawalFixture(t)
 			s, backend := f.server, &timingOutBackend{Backend: f.backend, appliesFirst: appliesFirst}
 			member := &Server{listener: s.listener, backend: backend, state: s.state, abortCtx: s.abortCtx, drainCtx: s.drainCtx, admission: s.admission}
-			_, _, err := member.acquireOwnership(t.Context(), []byte("free"), 2, nil)
+			err := member.callLock(t.Context(), "free", 2)
 			require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 			member.tasks.Wait()
 			testassert.RequireOK(f.backend.applyCommands(backend.firstPut))(t) // A batch that was delayed.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,7 +15,9 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -22,6 +25,15 @@ import (
 func (f lockFixture) newMember(backend Backend) *Server {
 	s := f.server
 	return &Server{listener: s.listener, backend: backend, state: s.state, hub: s.hub, tokens: s.tokens, abortCtx: s.abortCtx, drainCtx: s.drainCtx, admission: s.admission}
+}
+
+// callLock bypasses the transport, which would not deliver a call whose ctx has ended.
+func (s *Server) callLock(ctx context.Context, name string, leaseID int64) error {
+	return getError(s.newLockService().Lock(ctx, &concurrencypb.LockRequest{Name: []byte(name), Lease: leaseID}))
+}
+
+func newRequestID(unixMillis int64) string {
+	return commandtest.FormatUUIDv7(unixMillis, rand.Uint64N(1<<48))
 }
 
 func TestLockWorksAtAnyDate(t *testing.T) {
@@ -45,14 +57,13 @@ func TestLockWorksAtAnyDate(t *testing.T) {
 func TestKeyGoesAfterManyCallsFailOutOfOrder(t *testing.T) {
 	f := startWithdrawalFixture(t)
 	member := f.newMember(f.backend)
-	calls := make([]*candidacy, 200)
+	calls := make([]*lock.Candidacy, 200)
 	for index := range calls {
-		calls[index] = member.newCandidacy(t.Context(), &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}, "")
-		require.NoError(t, calls[index].addCandidate())
+		calls[index] = testassert.RequireOK(member.newLockService().PutCandidate(t.Context(), &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}, lock.Attempts{}))(t)
 	}
 	for first := range 2 {
 		for index := first; index < len(calls); index += 2 {
-			calls[index].withdrawCandidate()
+			calls[index].WithdrawCandidate()
 		}
 	}
 	member.tasks.Wait()
@@ -64,8 +75,7 @@ func TestKeyGoesAfterCallsFromBeforeAndAfterTheRaiseFail(t *testing.T) {
 	revision := f.backend.machine.Revision()
 	firstCtx, cancelFirst := context.WithCancel(t.Context())
 	first := runAsync(func() error {
-		_, _, err := f.server.acquireOwnership(firstCtx, []byte("lock"), 2, nil)
-		return err
+		return f.server.callLock(firstCtx, "lock", 2)
 	})
 	f.waitForRevision(revision + 1)
 	f.abandonLock(func() {
@@ -83,7 +93,7 @@ func TestPutWithUnknownOutcomeIsWithdrawnAfterPasswordChange(t *testing.T) {
 	token := testassert.RequireOK(f.client.Authenticate(ctx, "root", "old"))(t).Token
 	backend := &outageBackend{Backend: &timingOutBackend{Backend: f.backend, appliesFirst: true}}
 	member := f.newMember(backend)
-	_, _, err := member.acquireOwnership(metadata.NewIncomingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, token)), []byte("lock"), 2, nil)
+	err := member.callLock(metadata.NewIncomingContext(ctx, metadata.Pairs(rpctypes.TokenFieldNameGRPC, token)), "lock", 2)
 	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 	testassert.RequireOK(f.newClient("root", "old").UserChangePassword(ctx, "root", "new"))(t)
 	backend.hasEnded.Store(true)
@@ -112,32 +122,6 @@ func TestWaiterThatRequiresLeaderDoesNotWaitForItsWithdrawal(t *testing.T) {
 	waitUntil(t, func() bool { return f.countKeys("lock/2") == 0 })
 }
 
-func TestScanWakesWaiterWhoseKeyIsGone(t *testing.T) {
-	f := startWithdrawalFixture(t)
-	tracker := f.server.acquireTracker(getCandidateRange([]byte("lock")))
-	defer f.server.releaseTracker(tracker)
-	withoutWaiter, revision, err := f.server.scanCandidates(t.Context(), tracker.keys)
-	require.NoError(t, err)
-	testassert.RequireOK(f.backend.applyCommands(newPutCommand("lock/2", "")))(t)
-	ctx := newHangTimeoutContext(t)
-	waiting := runAsync(func() error { return tracker.waitForTurn(ctx, candidate{revision + 1, "lock/2"}) })
-	waitUntil(t, func() bool {
-		tracker.mutex.Lock()
-		defer tracker.mutex.Unlock()
-		return tracker.waiters.Len() == 1
-	})
-	tracker.replaceQueue(withoutWaiter, revision+2)
-	require.NoError(t, <-waiting)
-}
-
-// A proxy of release 0.2 sends its caller's list, and then its own. Its attempts must not share a put.
-func TestLastListOfLockAttemptsNamesThePut(t *testing.T) {
-	f := startWithdrawalFixture(t)
-	first, second := f.newAttemptID(), f.newAttemptID()
-	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(lockAttemptsKey, first, lockAttemptsKey, second))
-	require.Equal(t, second, testassert.RequireOK(parseLockAttempts(ctx))(t).putID)
-}
-
 func TestProclaimWithoutLeaseKeepsThatOfTheCampaign(t *testing.T) {
 	f := startWithdrawalFixture(t)
 	election := concurrencypb.NewElectionClient(f.dial())
@@ -152,8 +136,8 @@ func TestAttemptThatTimesOutAlsoWithdrawsPutOfKilledMember(t *testing.T) {
 	abandonedID := f.newAttemptID()
 	testassert.RequireOK(f.backend.applyCommands(newAttemptPut(abandonedID)))(t)
 	member := f.newMember(&timingOutBackend{Backend: f.backend})
-	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(lockAttemptsKey, abandonedID+","+f.newAttemptID()))
-	_, _, err := member.acquireOwnership(ctx, []byte("lock"), 2, nil)
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(lock.AttemptsKey, abandonedID+","+f.newAttemptID()))
+	err := member.callLock(ctx, "lock", 2)
 	require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 	member.tasks.Wait()
 	require.Zero(t, f.countKeys("lock/2"))

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -86,7 +87,7 @@ func TestLockWithUnknownOutcomeLeavesNoKeyAndCanBeRepeated(t *testing.T) {
 			forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
 				backend := &timingOutBackend{Backend: f.backend, appliesFirst: appliesFirst}
 				member := f.newMember(backend)
-				_, _, err := member.acquireOwnership(metadata.NewIncomingContext(t.Context(), metadata.Pairs(requestIDKey, id)), []byte("lock"), 2, nil)
+				err := member.callLock(metadata.NewIncomingContext(t.Context(), metadata.Pairs(requestIDKey, id)), "lock", 2)
 				require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 				member.tasks.Wait()
 				testassert.RequireOK(f.backend.applyCommands(backend.firstPut))(t) // A batch that was delayed.
@@ -100,7 +101,7 @@ func TestLockWithUnknownOutcomeLeavesNoKeyAndCanBeRepeated(t *testing.T) {
 
 func TestFailedLockCanBeRepeatedWithListOfAttempts(t *testing.T) {
 	forEachRequestIDForm(t, func(t *testing.T, f lockFixture, id string) {
-		ctx, firstID, revision := withMetadata(t, requestIDKey, id, lockRepeatableKey, "true"), f.newAttemptID(), f.backend.machine.Revision()
+		ctx, firstID, revision := withMetadata(t, requestIDKey, id, lock.RepeatableKey, "true"), f.newAttemptID(), f.backend.machine.Revision()
 		firstCtx, cancel := context.WithCancel(withAttempts(ctx, firstID))
 		f.startLock(firstCtx, 2)
 		f.waitForRevision(revision + 2)
@@ -118,7 +119,7 @@ func TestLockThatFailsAsOwnerLeavesNoKeyAndCanBeRepeated(t *testing.T) {
 			f.unlockKey("lock/1")
 			ctx, cancel := context.WithCancel(metadata.NewIncomingContext(t.Context(), metadata.Pairs(requestIDKey, "id")))
 			defer cancel()
-			_, _, err := f.newMember(outcomeCancelingBackend{f.backend, cancel}).acquireOwnership(ctx, []byte("lock"), 2, nil)
+			err := f.newMember(outcomeCancelingBackend{f.backend, cancel}).callLock(ctx, "lock", 2)
 			require.Error(t, err)
 			require.Zero(t, f.countKeys("lock/2"))
 			require.NoError(t, <-f.startLock(withMetadata(t, requestIDKey, "id"), 2))
@@ -133,7 +134,7 @@ type outcomeCancelingBackend struct {
 }
 
 func (b outcomeCancelingBackend) StartProposal(proposal command.Command) (replica.Pending, int, error) {
-	if proposal.RequestID == deriveRequestID("id", "outcome") {
+	if proposal.RequestID == lock.DeriveRequestID("id", "outcome") {
 		b.cancel()
 	}
 	return b.Backend.StartProposal(proposal)
@@ -144,15 +145,15 @@ func TestExpiredRepetitionIsNotReportedAsQueued(t *testing.T) {
 		f.unlockKey("lock/1")
 		var header metadata.MD
 		callLock := func() error {
-			ctx := withAttempts(withMetadata(t, requestIDKey, id, lockRepeatableKey, "true"), f.newAttemptID())
+			ctx := withAttempts(withMetadata(t, requestIDKey, id, lock.RepeatableKey, "true"), f.newAttemptID())
 			_, err := f.locks.Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock"), Lease: 2}, grpc.Header(&header))
 			return err
 		}
 		require.NoError(t, callLock())
-		require.Contains(t, header, lockQueuedKey)
+		require.Contains(t, header, lock.QueuedKey)
 		f.advanceTime(state.RequestWindow + time.Minute)
 		f.unlockKey("lock/2")
 		require.Error(t, callLock())
-		require.NotContains(t, header, lockQueuedKey)
+		require.NotContains(t, header, lock.QueuedKey)
 	})
 }

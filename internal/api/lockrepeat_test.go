@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -23,12 +24,12 @@ func TestAttemptThatTimesOutWithdrawsJoinOfKilledMember(t *testing.T) {
 		f := startWithdrawalFixture(t)
 		requestID, abandonedID := f.newAttemptID(), f.newAttemptID()
 		if isFirstCreationSpent {
-			testassert.RequireOK(f.backend.applyCommands(newEmptyTxnCommand(requestID)))(t)
+			testassert.RequireOK(f.backend.applyCommands(command.Command{RequestID: requestID, Txn: &pb.TxnRequest{}}))(t)
 		}
 		put := &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
-		testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), put, requestID, lockAttempts{putID: abandonedID}))(t)
+		testassert.RequireOK(f.server.newLockService().JoinSharedCandidate(t.Context(), put, requestID, lock.Attempts{PutID: abandonedID}))(t)
 		member := f.newMember(&timingOutBackend{Backend: f.backend})
-		_, err := member.joinSharedCandidate(t.Context(), put, requestID, lockAttempts{putID: f.newAttemptID(), abandonedIDs: []string{abandonedID}})
+		_, err := member.newLockService().JoinSharedCandidate(t.Context(), put, requestID, lock.Attempts{PutID: f.newAttemptID(), AbandonedIDs: []string{abandonedID}})
 		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 		member.tasks.Wait()
 		assert.Zero(t, f.countKeys("lock/2"), "isFirstCreationSpent=%v", isFirstCreationSpent)
@@ -88,14 +89,14 @@ func repeatReleasedLockWithoutSpace(t *testing.T, f lockFixture, hasAbandonedKey
 func TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken(t *testing.T) {
 	f := startAccessFixture(t, command.FeatureStrictApply)
 	requestID, put := newRequestID(f.backend.machine.Date()), &pb.PutRequest{Key: []byte("lock/1"), Lease: 1, PrevKv: true}
-	joinWithNewToken := func() *candidacy {
+	joinWithNewToken := func() *lock.Candidacy {
 		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("token", f.issueToken(t, "alice")))
-		return testassert.RequireOK(f.server.joinSharedCandidate(ctx, put, requestID, lockAttempts{}))(t)
+		return testassert.RequireOK(f.server.newLockService().JoinSharedCandidate(ctx, put, requestID, lock.Attempts{}))(t)
 	}
 	failed := joinWithNewToken()
-	require.NoError(t, failed.recordReturn())
+	require.NoError(t, failed.RecordReturn())
 	f.rotateKeysElsewhere()
 	require.NoError(t, f.backend.Barrier(t.Context()))
-	failed.withdrawCandidate()
+	failed.WithdrawCandidate()
 	joinWithNewToken()
 }

@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -17,14 +18,14 @@ import (
 func TestLockCanBeRepeatedAfterOverlappingAttemptsFail(t *testing.T) {
 	f := startWithdrawalFixture(t)
 	f.unlockKey("lock/1")
-	joinCandidate := func() *candidacy {
+	joinCandidate := func() *lock.Candidacy {
 		put := &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
-		return testassert.RequireOK(f.server.joinSharedCandidate(t.Context(), put, "id", lockAttempts{}))(t)
+		return testassert.RequireOK(f.server.newLockService().JoinSharedCandidate(t.Context(), put, "id", lock.Attempts{}))(t)
 	}
 	first, second := joinCandidate(), joinCandidate()
-	require.NoError(t, first.recordReturn())
-	first.withdrawCandidate()
-	second.withdrawCandidate()
+	require.NoError(t, first.RecordReturn())
+	first.WithdrawCandidate()
+	second.WithdrawCandidate()
 	require.NoError(t, <-f.startLock(withMetadata(t, requestIDKey, "id"), 2))
 }
 

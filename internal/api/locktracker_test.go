@@ -2,8 +2,6 @@ package api
 
 import (
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -30,10 +29,10 @@ func TestWorkOfHandOffDoesNotGrowWithWaitersOrHistory(t *testing.T) {
 	for index := range int64(waiterCount) {
 		f.backend.commitElsewhere(newGrantCommand(index+1, 1000))
 	}
+	// Otherwise the first winner may end its tracker before the next call has begun.
+	f.backend.commitElsewhere(newPutCommand("name/first", ""))
 	require.NoError(t, f.backend.Barrier(ctx))
 	revision, elections := f.backend.machine.Revision(), concurrencypb.NewElectionClient(f.dial())
-	// Otherwise the first winner may end its tracker before the next call has begun.
-	defer f.server.releaseTracker(f.server.acquireTracker(getCandidateRange(name)))
 	winners := make(chan *concurrencypb.LeaderKey, waiterCount)
 	for index := range int64(waiterCount) {
 		go func() {
@@ -42,6 +41,8 @@ func TestWorkOfHandOffDoesNotGrowWithWaitersOrHistory(t *testing.T) {
 		}()
 	}
 	f.waitForRevision(revision + waiterCount)
+	testassert.RequireOK(f.backend.applyCommands(newDeleteCommand("name/first")))(t)
+	waitUntil(t, func() bool { return len(winners) == 1 })
 	query := &concurrencypb.LeaderRequest{Name: name}
 	var observers []concurrencypb.Election_ObserveClient
 	for range observerCount {
@@ -57,13 +58,13 @@ func TestWorkOfHandOffDoesNotGrowWithWaitersOrHistory(t *testing.T) {
 		require.Empty(t, winners)
 		require.NoError(t, getError(elections.Resign(ctx, &concurrencypb.ResignRequest{Leader: leader})))
 	}
-	// Each change is examined once by the tracker, and a leader's once by each observer.
-	require.LessOrEqual(t, f.server.candidates.examinedCount.Load(), int64(waiterCount+handOffCount*(1+observerCount)))
+	// Each change is examined once by the tracker, and a leader's once by each observer. The key "name/first" has two.
+	require.LessOrEqual(t, f.server.locks.GetStatistics().ExaminedCount, int64(2+waiterCount+handOffCount*(1+observerCount)))
 }
 
 // One entry holds more changes of the leader than a tracker remembers.
 func TestLaggingObserverSkipsNoLeader(t *testing.T) {
-	const leaderCount = 2 * maxSuccessionCount
+	const leaderCount = 512
 	f := startFixture(t)
 	formatKey := func(index int) string { return fmt.Sprint("name/", leaderCount-index) }
 	f.backend.commitElsewhere(newPutCommand(formatKey(0), ""))
@@ -83,7 +84,7 @@ func TestLaggingObserverSkipsNoLeader(t *testing.T) {
 }
 
 func TestLockWaitsForCandidatesThatExceedQueue(t *testing.T) {
-	const keyBytes, keyCount = maxQueueBytes / 4, 10
+	const keyBytes, keyCount = 1 << 20, 10 // A queue holds 4 MiB.
 	f := startLockFixture(t)
 	settings := command.DefaultSettings()
 	settings.WorkLimits.KeyBytes = 2 * keyBytes
@@ -104,47 +105,13 @@ func TestLockWaitsForCandidatesThatExceedQueue(t *testing.T) {
 	require.NoError(t, <-waiting)
 }
 
-func TestCandidateQueueKnowsOldestOrSaysSo(t *testing.T) {
-	const maxBytes = 4 * candidateOverhead
-	random, queue, model := rand.New(rand.NewPCG(1, 0)), newCandidateQueue(maxBytes), map[string]candidate{}
-	for revision := range int64(5000) {
-		key := fmt.Sprint(random.IntN(12))
-		if _, found := model[key]; found {
-			delete(model, key)
-			queue.removeKey(key)
-		} else {
-			model[key] = candidate{1 + revision/3, key}
-			queue.addCandidate(model[key])
-		}
-		if _, isKnown := queue.getOldest(); !isKnown {
-			queue = newCandidateQueue(maxBytes)
-			for _, key := range slices.Sorted(maps.Keys(model)) {
-				queue.addCandidate(model[key])
-			}
-		}
-		var expected candidate
-		for _, other := range model {
-			if expected == (candidate{}) || other.isOlderThan(expected) {
-				expected = other
-			}
-		}
-		oldest, _ := queue.getOldest()
-		require.Equal(t, expected, oldest)
-		require.LessOrEqual(t, queue.usedBytes, maxBytes)
-	}
-}
-
 func TestWaiterLearnsAtOnceThatItsLeaseEnded(t *testing.T) {
 	f := startLockFixture(t)
 	waiting := f.startLock(t.Context(), 2)
 	f.waitForRevision(3)
 	require.NoError(t, getError(f.client.Revoke(t.Context(), 2)))
-	require.ErrorIs(t, <-waiting, errSessionExpired)
-	waitUntil(t, func() bool {
-		f.server.candidates.mutex.Lock()
-		defer f.server.candidates.mutex.Unlock()
-		return len(f.server.candidates.byPrefix) == 0
-	})
+	require.ErrorIs(t, <-waiting, lock.ErrSessionExpired)
+	waitUntil(t, func() bool { return f.server.locks.GetStatistics().TrackerCount == 0 })
 }
 
 // The events of the deletion would take memory in proportion to the number of keys.
@@ -157,9 +124,9 @@ func TestLargeDeletionOfCandidatesIsNotReadAsEvents(t *testing.T) {
 	f.backend.commitElsewhere(newPutCommand("name/b", ""))
 	observer := testassert.RequireOK(concurrencypb.NewElectionClient(f.dial()).Observe(ctx, query))(t)
 	testassert.RequireOK(observer.Recv())(t)
-	examinedCount := f.server.candidates.examinedCount.Load()
+	examinedCount := f.server.locks.GetStatistics().ExaminedCount
 	f.backend.commitElsewhere(command.Command{DeleteRange: &pb.DeleteRangeRequest{Key: []byte("name/a"), RangeEnd: []byte("name/b")}})
 	require.NoError(t, f.backend.Barrier(ctx))
 	require.Equal(t, "name/b", string(testassert.RequireOK(observer.Recv())(t).Kv.Key))
-	require.Less(t, f.server.candidates.examinedCount.Load()-examinedCount, int64(keyCount/10))
+	require.Less(t, f.server.locks.GetStatistics().ExaminedCount-examinedCount, int64(keyCount/10))
 }

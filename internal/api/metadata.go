@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -21,7 +22,7 @@ const (
 
 // metadataKeys are all that the services read. The transports drop the others.
 var metadataKeys = []string{
-	requestIDKey, minRevisionKey, lockAttemptsKey, lockRepeatableKey, callerKey, requireAuthKey, watchPositionsKey,
+	requestIDKey, minRevisionKey, lock.AttemptsKey, lock.RepeatableKey, callerKey, requireAuthKey, watchPositionsKey,
 	adminpb.TokenExtensionKey, rpctypes.MetadataClientAPIVersionKey, watchCompactionKey,
 	rpctypes.MetadataRequireLeaderKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
 }

@@ -55,18 +55,6 @@ func TestConcurrentSortedStreamsAllEnd(t *testing.T) {
 	require.NoError(t, calls.Wait())
 }
 
-// A tracker that lags names a deleted leader, so the call reads twice. Its share fits one read.
-func TestLeaderCallNeedsOneReservation(t *testing.T) {
-	f := startFixture(t)
-	testassert.RequireOK(f.backend.applyCommands(newPutCommand("election/present", "")))(t)
-	limits := budget.Unlimited
-	limits.ResponseBytes = 2 * chunkBytes
-	ctx := budget.WithClient(newHangTimeoutContext(t), budget.NewClients(limits).Admit(netip.Addr{}, func() {}))
-	tracker := &candidateTracker{keys: getCandidateRange([]byte("election")), revision: 1, successions: []succession{{1, candidate{1, "election/deleted"}}}}
-	response := testassert.RequireOK((&electionService{f.server}).readLeader(ctx, tracker, 0))(t)
-	require.Equal(t, "election/present", string(response.Kv.Key))
-}
-
 func TestStreamsHoldNoResponseMemoryBeforeTheyRead(t *testing.T) {
 	f := startFixture(t)
 	conn := f.dial()

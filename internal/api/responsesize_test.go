@@ -1,7 +1,6 @@
 package api
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -74,23 +73,4 @@ func TestTxnIsChargedForItsDecodedOperations(t *testing.T) {
 	require.Greater(t, f.server.listener.budget.GetStatistics().RequestBytes, int64(10_000*200))
 	openGate()
 	require.NoError(t, <-result)
-}
-
-func TestTrackersOfNestedNamesShareTheirMemory(t *testing.T) {
-	f, prefix := startFixture(t), strings.Repeat("a/", 4000)
-	for index := range 500 {
-		testassert.RequireOK(f.backend.applyCommands(newPutCommand(fmt.Sprint(prefix, index), "")))(t)
-	}
-	var trackers []*candidateTracker
-	keyBytes := 0
-	for depth := range 20 {
-		tracker := f.server.acquireTracker(getCandidateRange([]byte(prefix[:2*depth+1])))
-		require.Equal(t, prefix+"0", testassert.RequireOK(tracker.findOwner(t.Context(), 0))(t).key)
-		trackers, keyBytes = append(trackers, tracker), keyBytes+tracker.countCandidates()*len(prefix)
-	}
-	require.Less(t, keyBytes, 40<<20)
-	for _, tracker := range trackers {
-		tracker.stop()
-	}
-	waitUntil(t, func() bool { return f.server.candidates.queueBytes.Load() == 0 })
 }

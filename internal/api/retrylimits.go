@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -50,8 +51,7 @@ func (w *asyncWrite) proposeIfRetry() {
 // Otherwise a delayed attempt could apply once the limit is raised.
 func (w *asyncWrite) answerOversizedWrite(refusal error) (result state.Result, isAnswered bool) {
 	s := w.server
-	empty := newEmptyTxnCommand(w.proposal.RequestID)
-	empty.Identity = w.proposal.Identity
+	empty := command.Command{RequestID: w.proposal.RequestID, Identity: w.proposal.Identity, Txn: &pb.TxnRequest{}}
 	spent, err := s.proposeWithinLimit(w.Context, empty, w.startedAt)
 	if err == nil {
 		spent, err = s.completeResult(w.Context, empty, w.startedAt, spent)

@@ -19,6 +19,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/api/gateway"
+	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/api/usage"
 	"github.com/nilvane/tailrace/internal/api/watch"
@@ -116,7 +117,7 @@ type Server struct {
 	// admissionTask outlasts the other tasks, whose calls may wait for admission.
 	admissionTask sync.WaitGroup
 
-	candidates     candidateTrackers
+	locks          *lock.Service
 	writeLatencies writeLatencies
 	// proposedOperations counts the operations of the large transactions in the log.
 	proposedOperations *semaphore.Weighted
@@ -163,6 +164,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	})
 	s.updateMessageLimit()
 	s.startRenewalQueue()
+	s.locks = s.newLockService()
 	s.registerServices(registrar{s})
 	s.registerAsyncMethods()
 	s.registerProbe(generation.Zone)
@@ -179,7 +181,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		s.abort()
 		return nil, err
 	}
-	l.lockCleanups.resumeSteps(s)
+	l.lockCleanups.ResumeSteps(s.locks)
 	l.setServer(s)
 	return s, nil
 }
@@ -191,8 +193,8 @@ func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
 	pb.RegisterClusterServer(registrar, &clusterService{Server: s})
 	pb.RegisterMaintenanceServer(registrar, &maintenanceService{Server: s})
 	pb.RegisterAuthServer(registrar, newAuthService(s))
-	concurrencypb.RegisterLockServer(registrar, &lockService{s})
-	concurrencypb.RegisterElectionServer(registrar, &electionService{s})
+	concurrencypb.RegisterLockServer(registrar, s.locks)
+	concurrencypb.RegisterElectionServer(registrar, s.locks)
 	adminpb.RegisterAdminServer(registrar, &adminService{s})
 	adminpb.RegisterHistoryServer(registrar, &historyService{s})
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{s.health})

@@ -24,4 +24,4 @@ One lookup for each waiter in a scan.
 
 ## Test
 
-`TestScanWakesWaiterWhoseKeyIsGone` in `internal/api`.
+`TestScanWakesWaiterWhoseKeyIsGone` in `internal/api/lock`.

@@ -28,4 +28,4 @@ None.
 
 ## Test
 
-`TestLeaderCallNeedsOneReservation` and `TestConcurrentSortedStreamsAllEnd` in `internal/api` fail without the fix. `TestConcurrentAndCanceledCallsEndAndReleaseTheirMemory` covers every RPC; it passed before the fix too.
+`TestLeaderCallNeedsOneReservation` in `internal/api/lock` and `TestConcurrentSortedStreamsAllEnd` in `internal/api` fail without the fix. `TestConcurrentAndCanceledCallsEndAndReleaseTheirMemory` covers every RPC; it passed before the fix too.

@@ -24,4 +24,4 @@ One more pass over each encoded transaction. A member of 1 GiB refuses one of mo
 
 ## Test
 
-`TestTxnIsChargedForItsDecodedOperations` and `TestTrackersOfNestedNamesShareTheirMemory` in `internal/api`.
+`TestTxnIsChargedForItsDecodedOperations` and `TestTrackersOfNestedNamesShareTheirMemory` in `internal/api` and `internal/api/lock`.

@@ -1,4 +1,4 @@
-package api
+package lock
 
 import (
 	"context"
@@ -17,7 +17,6 @@ import (
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/state"
-	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -29,14 +28,11 @@ const (
 	responseMargin = 5 * time.Millisecond
 )
 
-var errSessionExpired = status.Error(codes.Unknown, "mutex: session is expired")
+// ErrSessionExpired reports that the caller's key was deleted while it waited.
+var ErrSessionExpired = status.Error(codes.Unknown, "mutex: session is expired")
 
-// lockService uses the keys of clientv3's concurrency package, so both exclude
-// each other: a candidate puts "<name>/<lease in hex>", and the candidate with
-// the lowest create revision is the owner.
-type lockService struct{ *Server }
-
-func (s *lockService) Lock(ctx context.Context, request *concurrencypb.LockRequest) (*concurrencypb.LockResponse, error) {
+// Lock returns once the caller owns the lock.
+func (s *Service) Lock(ctx context.Context, request *concurrencypb.LockRequest) (*concurrencypb.LockResponse, error) {
 	owner, header, err := s.acquireOwnership(ctx, request.Name, request.Lease, nil)
 	if err != nil {
 		return nil, err
@@ -44,58 +40,63 @@ func (s *lockService) Lock(ctx context.Context, request *concurrencypb.LockReque
 	return &concurrencypb.LockResponse{Header: header, Key: owner.Key}, nil
 }
 
-func (s *lockService) Unlock(ctx context.Context, request *concurrencypb.UnlockRequest) (*concurrencypb.UnlockResponse, error) {
-	response, err := (&kvService{Server: s.Server}).DeleteRange(ctx, &pb.DeleteRangeRequest{Key: request.Key})
+// Unlock deletes the owner's key.
+func (s *Service) Unlock(ctx context.Context, request *concurrencypb.UnlockRequest) (*concurrencypb.UnlockResponse, error) {
+	response, err := s.config.Server.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: request.Key})
 	if err != nil {
 		return nil, err
 	}
 	return &concurrencypb.UnlockResponse{Header: response.Header}, nil
 }
 
-// acquireOwnership adds a candidate and returns its key once it is the owner. See candidacy for a call that fails.
-func (s *Server) acquireOwnership(ctx context.Context, name []byte, leaseID int64, value []byte) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
-	attempts, err := parseLockAttempts(ctx)
+// acquireOwnership adds a candidate and returns its key once it is the owner. See Candidacy for a call that fails.
+func (s *Service) acquireOwnership(ctx context.Context, name []byte, leaseID int64, value []byte) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
+	requestID, err := s.config.Server.ParseRequestID(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	attempts, err := parseAttempts(ctx, requestID)
 	if err != nil {
 		return nil, nil, err
 	}
 	creationID := attempts.grantID
 	if leaseID == 0 {
-		granted, err := proposeCommand[*pb.LeaseGrantResponse](ctx, s, command.Command{RequestID: attempts.grantID, LeaseGrant: &pb.LeaseGrantRequest{TTL: defaultSessionTTL}})
+		granted, err := s.config.Server.ProposeAsCaller(ctx, command.Command{RequestID: attempts.grantID, LeaseGrant: &pb.LeaseGrantRequest{TTL: defaultSessionTTL}})
 		if err != nil {
 			return nil, nil, err
 		}
-		leaseID, creationID = granted.ID, deriveRequestID(creationID, "creation")
+		leaseID, creationID = granted.(*pb.LeaseGrantResponse).ID, DeriveRequestID(creationID, "creation")
 	}
 	put := &pb.PutRequest{Key: fmt.Appendf(nil, "%s/%x", name, leaseID), Value: value, Lease: leaseID, PrevKv: true}
-	if err := s.getLimits().ValidatePut(put); err != nil {
+	if err := s.config.State.Settings().WorkLimits.ValidatePut(put); err != nil {
 		return nil, nil, err
 	}
-	var call *candidacy
+	var call *Candidacy
 	if attempts.isRepeatable {
-		call, err = s.joinSharedCandidate(ctx, put, creationID, attempts)
+		call, err = s.JoinSharedCandidate(ctx, put, creationID, attempts)
 	} else {
-		call, err = s.putCandidate(ctx, put, attempts)
+		call, err = s.PutCandidate(ctx, put, attempts)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if attempts.isRepeatable && attempts.putID != "" {
-		transport.SendHeader(ctx, metadata.Pairs(lockQueuedKey, strconv.FormatInt(call.createRevision, 10)))
+	if attempts.isRepeatable && attempts.PutID != "" {
+		transport.SendHeader(ctx, metadata.Pairs(QueuedKey, strconv.FormatInt(call.createRevision, 10)))
 	}
 	if err := call.runDetached(call.revokeAbandonedPuts); err != nil {
 		call.withdrawUnknownPuts(call.abandonedIDs)
-		call.withdrawCandidate()
+		call.WithdrawCandidate()
 		return nil, nil, err
 	}
 	owner, header, err := s.waitForOwnership(ctx, getCandidateRange(name), candidate{call.createRevision, string(put.Key)})
 	if err == nil && call.creation != nil {
-		err = call.recordReturn()
+		err = call.RecordReturn()
 	}
 	if err == nil {
 		err = checkResponseMargin(ctx)
 	}
-	if err != nil && !errors.Is(err, errSessionExpired) {
-		call.withdrawCandidate()
+	if err != nil && !errors.Is(err, ErrSessionExpired) {
+		call.WithdrawCandidate()
 	}
 	return owner, header, err
 }
@@ -110,8 +111,8 @@ func checkResponseMargin(ctx context.Context) error {
 
 // waitForOwnership needs no barrier. Every revision that it reads follows the
 // caller's put, so the caller was the owner at some moment during its call.
-func (s *Server) waitForOwnership(ctx context.Context, candidates keyrange.Range, own candidate) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
-	if err := s.authorizeCandidates(ctx, candidates); err != nil {
+func (s *Service) waitForOwnership(ctx context.Context, candidates keyrange.Range, own candidate) (*mvccpb.KeyValue, *pb.ResponseHeader, error) {
+	if err := s.config.Server.AuthorizeRead(ctx, candidates); err != nil {
 		return nil, nil, err
 	}
 	tracker := s.acquireTracker(candidates)
@@ -119,7 +120,7 @@ func (s *Server) waitForOwnership(ctx context.Context, candidates keyrange.Range
 	if err := tracker.waitForTurn(ctx, own); err != nil {
 		return nil, nil, err
 	}
-	if err := s.authorizeCandidates(ctx, candidates); err != nil {
+	if err := s.config.Server.AuthorizeRead(ctx, candidates); err != nil {
 		return nil, nil, err
 	}
 	// No older candidate can appear later, so the key is the owner for as long as it exists.
@@ -129,22 +130,14 @@ func (s *Server) waitForOwnership(ctx context.Context, candidates keyrange.Range
 	}
 	// A key that was created again belongs to a call that may still remove it.
 	if len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != own.createRevision {
-		return nil, nil, errSessionExpired
+		return nil, nil, ErrSessionExpired
 	}
 	return response.Kvs[0], response.Header, nil
 }
 
-// authorizeCandidates precedes each use of a candidateTracker, which reads without an identity.
-func (s *Server) authorizeCandidates(ctx context.Context, candidates keyrange.Range) error {
-	_, err := s.authorize(ctx, func(authState *auth.State, identity auth.Identity) error {
-		return authState.CheckRead(identity, candidates.Key, candidates.End)
-	})
-	return err
-}
-
 // readCandidates reads the local state with the caller's permissions.
-func (s *Server) readCandidates(ctx context.Context, query *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return readState(ctx, s, query, true, (*state.Machine).RangeContext)
+func (s *Service) readCandidates(ctx context.Context, query *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return s.config.Server.ReadRange(ctx, query, (*state.Machine).RangeContext)
 }
 
 func getCandidateRange(name []byte) keyrange.Range {

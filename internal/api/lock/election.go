@@ -1,4 +1,4 @@
-package api
+package lock
 
 import (
 	"bytes"
@@ -20,15 +20,13 @@ import (
 
 // The codes and texts are etcd's.
 var (
-	errLeaderKeyMissing  = status.Error(codes.Unknown, `"leader" field must be provided`)
-	errNotElectionLeader = status.Error(codes.Unknown, "election: not leader")
-	errNoElectionLeader  = status.Error(codes.Unknown, "election: no leader")
+	ErrLeaderKeyMissing = status.Error(codes.Unknown, `"leader" field must be provided`)
+	ErrNotLeader        = status.Error(codes.Unknown, "election: not leader")
+	ErrNoLeader         = status.Error(codes.Unknown, "election: no leader")
 )
 
-// electionService is a lock whose key carries a value. See lockService.
-type electionService struct{ *Server }
-
-func (s *electionService) Campaign(ctx context.Context, request *concurrencypb.CampaignRequest) (*concurrencypb.CampaignResponse, error) {
+// Campaign is Lock with a key that carries a value.
+func (s *Service) Campaign(ctx context.Context, request *concurrencypb.CampaignRequest) (*concurrencypb.CampaignResponse, error) {
 	owner, header, err := s.acquireOwnership(ctx, request.Name, request.Lease, request.Value)
 	if err != nil {
 		return nil, err
@@ -37,7 +35,8 @@ func (s *electionService) Campaign(ctx context.Context, request *concurrencypb.C
 	return &concurrencypb.CampaignResponse{Header: header, Leader: leader}, nil
 }
 
-func (s *electionService) Proclaim(ctx context.Context, request *concurrencypb.ProclaimRequest) (*concurrencypb.ProclaimResponse, error) {
+// Proclaim replaces the leader's value.
+func (s *Service) Proclaim(ctx context.Context, request *concurrencypb.ProclaimRequest) (*concurrencypb.ProclaimResponse, error) {
 	put := &pb.PutRequest{Key: request.Leader.GetKey(), Value: request.Value, Lease: request.Leader.GetLease()}
 	put.IgnoreLease = put.Lease == 0 // Without a lease, the leader would outlive its caller.
 	response, err := s.executeIfLeader(ctx, request.Leader, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
@@ -45,12 +44,13 @@ func (s *electionService) Proclaim(ctx context.Context, request *concurrencypb.P
 		return nil, err
 	}
 	if !response.Succeeded {
-		return nil, errNotElectionLeader
+		return nil, ErrNotLeader
 	}
 	return &concurrencypb.ProclaimResponse{Header: response.Header}, nil
 }
 
-func (s *electionService) Resign(ctx context.Context, request *concurrencypb.ResignRequest) (*concurrencypb.ResignResponse, error) {
+// Resign deletes the caller's key, if that is still the one that it has won with.
+func (s *Service) Resign(ctx context.Context, request *concurrencypb.ResignRequest) (*concurrencypb.ResignResponse, error) {
 	response, err := s.executeIfLeader(ctx, request.Leader, newDeleteOperation(request.Leader.GetKey()))
 	if err != nil {
 		return nil, err
@@ -58,15 +58,16 @@ func (s *electionService) Resign(ctx context.Context, request *concurrencypb.Res
 	return &concurrencypb.ResignResponse{Header: response.Header}, nil
 }
 
-func (s *electionService) executeIfLeader(ctx context.Context, leader *concurrencypb.LeaderKey, operation *pb.RequestOp) (*pb.TxnResponse, error) {
+func (s *Service) executeIfLeader(ctx context.Context, leader *concurrencypb.LeaderKey, operation *pb.RequestOp) (*pb.TxnResponse, error) {
 	if leader == nil {
-		return nil, errLeaderKeyMissing
+		return nil, ErrLeaderKeyMissing
 	}
 	isLeader := &pb.Compare{Key: leader.Key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: leader.Rev}}
-	return (&kvService{Server: s.Server}).Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{isLeader}, Success: []*pb.RequestOp{operation}})
+	return s.config.Server.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{isLeader}, Success: []*pb.RequestOp{operation}})
 }
 
-func (s *electionService) Leader(ctx context.Context, request *concurrencypb.LeaderRequest) (*concurrencypb.LeaderResponse, error) {
+// Leader returns the leader's key.
+func (s *Service) Leader(ctx context.Context, request *concurrencypb.LeaderRequest) (*concurrencypb.LeaderResponse, error) {
 	tracker, err := s.startLeaderReads(ctx, request.Name)
 	if err != nil {
 		return nil, err
@@ -74,17 +75,17 @@ func (s *electionService) Leader(ctx context.Context, request *concurrencypb.Lea
 	defer s.releaseTracker(tracker)
 	response, err := s.readLeader(ctx, tracker, 0)
 	if err == nil && response.Kv == nil {
-		return nil, errNoElectionLeader
+		return nil, ErrNoLeader
 	}
 	return response, err
 }
 
 // startLeaderReads passes a barrier. releaseTracker follows unless it fails.
-func (s *electionService) startLeaderReads(ctx context.Context, name []byte) (*candidateTracker, error) {
+func (s *Service) startLeaderReads(ctx context.Context, name []byte) (*candidateTracker, error) {
 	candidates := getCandidateRange(name)
-	_, err := s.prepareRead(ctx, false)
+	err := s.config.Server.PassBarrier(ctx)
 	if err == nil {
-		err = s.authorizeCandidates(ctx, candidates)
+		err = s.config.Server.AuthorizeRead(ctx, candidates)
 	}
 	if err != nil {
 		return nil, err
@@ -94,7 +95,7 @@ func (s *electionService) startLeaderReads(ctx context.Context, name []byte) (*c
 
 // readLeader reads at revision, which must have changed a candidate, or at the
 // current one if that is 0. The response has no Kv if there is no leader.
-func (s *electionService) readLeader(ctx context.Context, tracker *candidateTracker, revision int64) (*concurrencypb.LeaderResponse, error) {
+func (s *Service) readLeader(ctx context.Context, tracker *candidateTracker, revision int64) (*concurrencypb.LeaderResponse, error) {
 	leader, err := tracker.findOwner(ctx, revision)
 	if err != nil {
 		return nil, err
@@ -112,14 +113,14 @@ func (s *electionService) readLeader(ctx context.Context, tracker *candidateTrac
 		s.candidates.examinedCount.Add(response.GetCount())
 		return response, err
 	}
-	response, err := readState(ctx, s.Server, &pb.RangeRequest{
+	response, err := s.config.Server.ReadRange(ctx, &pb.RangeRequest{
 		Key: tracker.keys.Key, RangeEnd: tracker.keys.End, Revision: revision,
 		SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
-	}, true, read)
+	}, read)
 	if err != nil {
 		return nil, err
 	}
-	result := &concurrencypb.LeaderResponse{Header: s.newHeader(cmp.Or(revision, response.Header.Revision))}
+	result := &concurrencypb.LeaderResponse{Header: s.config.Server.NewHeader(cmp.Or(revision, response.Header.Revision))}
 	if len(response.Kvs) > 0 {
 		result.Kv = response.Kvs[0]
 	}
@@ -128,7 +129,7 @@ func (s *electionService) readLeader(ctx context.Context, tracker *candidateTrac
 
 // Observe skips no leader and no proclamation unless that is compacted. It
 // watches only the leader's key, so other candidates cost it nothing.
-func (s *electionService) Observe(request *concurrencypb.LeaderRequest, stream concurrencypb.Election_ObserveServer) error {
+func (s *Service) Observe(request *concurrencypb.LeaderRequest, stream concurrencypb.Election_ObserveServer) error {
 	ctx := stream.Context()
 	tracker, err := s.startLeaderReads(ctx, request.Name)
 	if err != nil {
@@ -140,7 +141,7 @@ func (s *electionService) Observe(request *concurrencypb.LeaderRequest, stream c
 		if response.Kv.ModRevision == sent.GetModRevision() && bytes.Equal(response.Kv.Key, sent.Key) {
 			return nil
 		}
-		if err := s.authorizeCandidates(ctx, tracker.keys); err != nil {
+		if err := s.config.Server.AuthorizeRead(ctx, tracker.keys); err != nil {
 			return err
 		}
 		sent = response.Kv
@@ -156,7 +157,7 @@ func (s *electionService) Observe(request *concurrencypb.LeaderRequest, stream c
 }
 
 // observeOwnership sends the leader at revision and its proclamations, and returns the revision at which the leader changes.
-func (s *electionService) observeOwnership(
+func (s *Service) observeOwnership(
 	ctx context.Context, tracker *candidateTracker, revision int64, send func(*concurrencypb.LeaderResponse) error,
 ) (endRevision int64, err error) {
 	first, err := s.readLeader(ctx, tracker, revision)
@@ -171,7 +172,7 @@ func (s *electionService) observeOwnership(
 		}
 	}
 	for {
-		events, err := s.hub.WaitForEvents(ctx, request)
+		events, err := s.config.Hub.WaitForEvents(ctx, request)
 		if large := (watch.LargeRevisionError{}); errors.As(err, &large) {
 			return large.Revision, nil
 		} else if err != nil {
@@ -182,7 +183,7 @@ func (s *electionService) observeOwnership(
 			if first.Kv == nil || event.Type == mvccpb.Event_DELETE {
 				return event.Kv.ModRevision, nil
 			}
-			if err := send(&concurrencypb.LeaderResponse{Header: s.newHeader(event.Kv.ModRevision), Kv: event.Kv}); err != nil {
+			if err := send(&concurrencypb.LeaderResponse{Header: s.config.Server.NewHeader(event.Kv.ModRevision), Kv: event.Kv}); err != nil {
 				return 0, err
 			}
 			request.StartRevision = event.Kv.ModRevision + 1

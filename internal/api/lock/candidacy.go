@@ -1,4 +1,4 @@
-package api
+package lock
 
 import (
 	"cmp"
@@ -23,37 +23,37 @@ const (
 	maxCleanupRetryInterval = time.Minute
 )
 
-// candidacy is the part that one Lock or Campaign call has in its key. Calls
+// Candidacy is the part that one Lock or Campaign call has in its key. Calls
 // with the same lease share the key, on any members, and their puts apply in any
 // order. A call that fails withdraws its put, and the last withdrawal deletes
 // the key (journal/lock-service.md).
-type candidacy struct {
-	server *Server
+type Candidacy struct {
+	service *Service
 	// callCtx supplies the caller's identity, also after the call has ended.
 	callCtx context.Context
 	key     []byte
 	put     command.Command
-	// user is the caller as of the put, and abandonedIDs are those of lockAttempts.
+	// user is the caller as of the put, and abandonedIDs are those of Attempts.
 	user         string
 	abandonedIDs []string
-	// creation is set by joinSharedCandidate.
-	creation *candidacy
+	// creation is set by JoinSharedCandidate.
+	creation *Candidacy
 	// afterDeletion, unless nil, follows the withdrawal of last, which has deleted the key.
-	afterDeletion func(ctx context.Context, last *candidacy)
+	afterDeletion func(ctx context.Context, last *Candidacy)
 
 	// These describe the put once it is applied.
 	createRevision, putRevision, version int64
 }
 
 // newCandidacy takes the request ID that the client has chosen for put, or an empty one.
-func (s *Server) newCandidacy(ctx context.Context, put *pb.PutRequest, putID string) *candidacy {
-	return &candidacy{server: s, callCtx: ctx, key: put.Key, put: command.Command{RequestID: putID, Put: put}}
+func (s *Service) newCandidacy(ctx context.Context, put *pb.PutRequest, putID string) *Candidacy {
+	return &Candidacy{service: s, callCtx: ctx, key: put.Key, put: command.Command{RequestID: putID, Put: put}}
 }
 
-// putCandidate adds the candidate of a call that has no attempts but the listed ones.
-func (s *Server) putCandidate(ctx context.Context, put *pb.PutRequest, attempts lockAttempts) (*candidacy, error) {
-	call := s.newCandidacy(ctx, put, attempts.putID)
-	call.abandonedIDs = attempts.abandonedIDs
+// PutCandidate adds the candidate of a call that has no attempts but the listed ones.
+func (s *Service) PutCandidate(ctx context.Context, put *pb.PutRequest, attempts Attempts) (*Candidacy, error) {
+	call := s.newCandidacy(ctx, put, attempts.PutID)
+	call.abandonedIDs = attempts.AbandonedIDs
 	return call, call.addCandidate()
 }
 
@@ -65,16 +65,16 @@ func newRequestID(unixMillis int64) string {
 }
 
 // runDetached runs step until the server aborts, whether or not the caller has left.
-func (c *candidacy) runDetached(step func(context.Context) error) error {
+func (c *Candidacy) runDetached(step func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(c.callCtx))
 	defer cancel()
-	defer context.AfterFunc(c.server.abortCtx, cancel)()
+	defer context.AfterFunc(c.service.config.AbortCtx, cancel)()
 	return step(ctx)
 }
 
 // addCandidate leaves no candidate behind if it fails, even if the put applies later.
-func (c *candidacy) addCandidate() error {
-	c.user = c.server.getCaller(c.callCtx).Client.User
+func (c *Candidacy) addCandidate() error {
+	c.user = c.service.config.Server.GetUser(c.callCtx)
 	propose := c.proposePut
 	if c.put.RequestID == "" {
 		propose = c.proposePutWithNewID
@@ -87,8 +87,8 @@ func (c *candidacy) addCandidate() error {
 }
 
 // withdrawUnknownPuts withdraws the copies of c.put with ids in the background, whether or not they have applied.
-func (c *candidacy) withdrawUnknownPuts(ids []string) {
-	c.user = cmp.Or(c.server.getCaller(c.callCtx).Client.User, c.user) // A member that lagged may not have known the user.
+func (c *Candidacy) withdrawUnknownPuts(ids []string) {
+	c.user = cmp.Or(c.service.config.Server.GetUser(c.callCtx), c.user) // A member that lagged may not have known the user.
 	for _, id := range ids {
 		unknown := *c
 		unknown.put.RequestID = id
@@ -98,31 +98,31 @@ func (c *candidacy) withdrawUnknownPuts(ids []string) {
 
 // proposePutWithNewID lets no wrong clock or date fail the call. If apply refuses the timestamp of
 // the member's clock, it tries the log's date, which that entry has updated, and then no ID.
-func (c *candidacy) proposePutWithNewID(ctx context.Context) error {
+func (c *Candidacy) proposePutWithNewID(ctx context.Context) error {
 	timestamp := time.Now().UnixMilli()
 	for range 2 {
 		c.put.RequestID = newRequestID(timestamp)
 		if err := c.proposePut(ctx); !errors.Is(err, state.ErrRequestIDTooOld) && !errors.Is(err, state.ErrRequestIDInFuture) {
 			return err
 		}
-		timestamp = c.server.state.Date()
+		timestamp = c.service.config.State.Date()
 	}
 	c.put.RequestID = ""
 	return c.proposePut(ctx)
 }
 
-func (c *candidacy) proposePut(ctx context.Context) error {
-	return c.recordPut(proposeCommand[response](ctx, c.server, c.put))
+func (c *Candidacy) proposePut(ctx context.Context) error {
+	return c.recordPut(c.service.config.Server.ProposeAsCaller(ctx, c.put))
 }
 
 // recordPut takes the outcome of c.put.
-func (c *candidacy) recordPut(result response, err error) error {
+func (c *Candidacy) recordPut(result Response, err error) error {
 	if err != nil {
 		return err
 	}
 	if join, isJoin := result.(*pb.TxnResponse); isJoin {
 		if !join.Succeeded {
-			return errSessionExpired
+			return ErrSessionExpired
 		}
 		result = join.Responses[0].GetResponsePut()
 	}
@@ -137,22 +137,15 @@ func newEmptyTxnCommand(requestID string) command.Command {
 }
 
 // proposeWithoutToken is for a cleanup that changes no key, because the caller's token may have ended.
-func (c *candidacy) proposeWithoutToken(ctx context.Context, proposal command.Command) (response, error) {
+func (c *Candidacy) proposeWithoutToken(ctx context.Context, proposal command.Command) (Response, error) {
 	proposal.Identity.User = c.user
-	result, err := c.server.backend.Propose(ctx, proposal)
-	if err == nil {
-		result, err = c.server.completeResult(ctx, proposal, time.Now(), result)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return getResponse[response](result)
+	return c.service.config.Server.ProposeWithoutToken(ctx, proposal)
 }
 
 // withdrawUnknownPut first spends the put's request ID on an empty transaction.
 // If that succeeds, the put can never apply. Otherwise it has applied, and
 // repeating it only returns its response.
-func (c *candidacy) withdrawUnknownPut(ctx context.Context) error {
+func (c *Candidacy) withdrawUnknownPut(ctx context.Context) error {
 	if _, err := c.proposeWithoutToken(ctx, newEmptyTxnCommand(c.put.RequestID)); !errors.Is(err, state.ErrRequestIDReused) {
 		return err
 	}
@@ -162,26 +155,26 @@ func (c *candidacy) withdrawUnknownPut(ctx context.Context) error {
 	return c.proposeWithdrawal(ctx)
 }
 
-// withdrawCandidate waits for the first attempt, except in an outage, so that a caller that still listens finds its key gone.
-func (c *candidacy) withdrawCandidate() {
-	if !c.server.backend.IsStoreReachable() || needsCleanupRetry(c.runDetached(c.proposeWithdrawal)) {
+// WithdrawCandidate waits for the first attempt, except in an outage, so that a caller that still listens finds its key gone.
+func (c *Candidacy) WithdrawCandidate() {
+	if !c.service.config.Log.IsStoreReachable() || needsCleanupRetry(c.runDetached(c.proposeWithdrawal)) {
 		c.retryInBackground(c.proposeWithdrawal)
 	}
 	if c.creation != nil {
-		c.creation.withdrawCandidate()
+		c.creation.WithdrawCandidate()
 	}
 }
 
-func (c *candidacy) proposeWithdrawal(ctx context.Context) error {
+func (c *Candidacy) proposeWithdrawal(ctx context.Context) error {
 	withdrawal := &command.Withdrawal{Key: c.key, CreateRevision: c.createRevision, Version: c.version}
-	result, err := c.server.backend.Propose(ctx, command.Command{Withdrawal: withdrawal})
+	result, err := c.service.config.Log.Propose(ctx, command.Command{Withdrawal: withdrawal})
 	if err != nil {
 		return err
 	}
 	if result.IsLastWithdrawal && c.afterDeletion != nil {
 		c.afterDeletion(ctx, c)
 	}
-	return c.server.state.CheckWithdrawn(withdrawal)
+	return c.service.config.State.CheckWithdrawn(withdrawal)
 }
 
 func needsCleanupRetry(err error) bool {
@@ -194,30 +187,30 @@ func isTransient(err error) bool {
 
 // isServerStopped takes the error of a step of runDetached, which only the server cancels.
 func isServerStopped(err error) bool {
-	return errors.Is(convertCancellation(err), rpctypes.ErrGRPCStopped)
+	return errors.Is(err, context.Canceled) || errors.Is(err, rpctypes.ErrGRPCStopped)
 }
 
-// pendingCleanups holds the steps of retryInBackground that a stopped Server has left for the next one.
-type pendingCleanups struct {
+// PendingCleanups holds the steps of retryInBackground that a stopped Service has left for the next one.
+type PendingCleanups struct {
 	mutex sync.Mutex
-	steps map[*candidacy][]func(context.Context) error
+	steps map[*Candidacy][]func(context.Context) error
 }
 
-func (p *pendingCleanups) addStep(c *candidacy, step func(context.Context) error) {
+func (p *PendingCleanups) addStep(c *Candidacy, step func(context.Context) error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.steps == nil {
-		p.steps = map[*candidacy][]func(context.Context) error{}
+		p.steps = map[*Candidacy][]func(context.Context) error{}
 	}
 	p.steps[c] = append(p.steps[c], step)
 }
 
-// resumeSteps requires that the previous Server has stopped, so that nothing else uses the candidacies.
-func (p *pendingCleanups) resumeSteps(s *Server) {
+// ResumeSteps requires that the previous Service has stopped, so that nothing else uses the candidacies.
+func (p *PendingCleanups) ResumeSteps(s *Service) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for c, steps := range p.steps {
-		c.server = s
+		c.service = s
 		for _, step := range steps {
 			c.retryInBackground(step)
 		}
@@ -226,18 +219,18 @@ func (p *pendingCleanups) resumeSteps(s *Server) {
 }
 
 // retryInBackground repeats step through an outage of the store, an overload or a restore, so step
-// must reach its Server through c. If the process ends first, the candidate stays until its lease ends.
-func (c *candidacy) retryInBackground(step func(context.Context) error) {
-	s := c.server
-	s.tasks.Go(func() {
+// must reach its Service through c. If the process ends first, the candidate stays until its lease ends.
+func (c *Candidacy) retryInBackground(step func(context.Context) error) {
+	s := c.service
+	s.config.Tasks.Go(func() {
 		interval := cleanupRetryInterval
 		for isLastAttempt := false; !isLastAttempt && interval <= maxCleanupRetryInterval; {
 			select {
-			case <-s.drainCtx.Done():
+			case <-s.config.DrainCtx.Done():
 				isLastAttempt = true
 			case <-time.After(interval):
 			}
-			if !s.backend.IsStoreReachable() {
+			if !s.config.Log.IsStoreReachable() {
 				continue
 			}
 			if err := c.runDetached(step); errors.Is(err, state.ErrWithdrawalDropped) {
@@ -246,8 +239,8 @@ func (c *candidacy) retryInBackground(step func(context.Context) error) {
 				return
 			}
 		}
-		if s.drainCtx.Err() != nil {
-			s.listener.lockCleanups.addStep(c, step)
+		if s.config.DrainCtx.Err() != nil {
+			s.config.Cleanups.addStep(c, step)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package api
+package lock
 
 import (
 	"context"
@@ -32,11 +32,12 @@ const (
 	correctionStep = "correction"
 )
 
-var errLockRequestIDExpired = status.Error(codes.FailedPrecondition,
+// ErrRequestIDExpired refuses an attempt that can neither join its key nor create it.
+var ErrRequestIDExpired = status.Error(codes.FailedPrecondition,
 	"tailrace: the call's key was deleted and its request ID has expired, so an earlier attempt may have been the owner; call again under a new request ID")
 
-// deriveRequestID returns the ID of one step of the call with id. It keeps the timestamp of a UUIDv7, so both expire together.
-func deriveRequestID(id, step string) string {
+// DeriveRequestID returns the ID of one step of the call with id. It keeps the timestamp of a UUIDv7, so both expire together.
+func DeriveRequestID(id, step string) string {
 	parsed, err := uuid.Parse(id)
 	if err != nil || parsed.Version() != 7 || parsed.Variant() != uuid.RFC4122 {
 		return uuid.NewSHA1(uuid.Nil, []byte(step+"/"+id)).String()
@@ -46,13 +47,13 @@ func deriveRequestID(id, step string) string {
 	return derived.String()
 }
 
-// joinSharedCandidate is addCandidate for a call that its caller may repeat under its request ID.
+// JoinSharedCandidate is addCandidate for a call that its caller may repeat under its request ID.
 //
 // The put that creates the key has an ID that all attempts share, so it applies once. No attempt
 // relies on it, because any that fails withdraws it. Each keeps the key by a put of its own, which
 // neither changes the value nor creates the key.
-func (s *Server) joinSharedCandidate(ctx context.Context, put *pb.PutRequest, creationID string, attempts lockAttempts) (*candidacy, error) {
-	for ; ctx.Err() == nil; creationID = deriveRequestID(creationID, "creation") {
+func (s *Service) JoinSharedCandidate(ctx context.Context, put *pb.PutRequest, creationID string, attempts Attempts) (*Candidacy, error) {
+	for ; ctx.Err() == nil; creationID = DeriveRequestID(creationID, "creation") {
 		creation := s.newCreation(ctx, put, creationID)
 		err := creation.addCandidate()
 		if attempts.queuedRevision > 0 && hasRequestIDExpired(err) {
@@ -60,11 +61,11 @@ func (s *Server) joinSharedCandidate(ctx context.Context, put *pb.PutRequest, cr
 		}
 		if errors.Is(err, state.ErrRequestIDReused) {
 			// This repeats a response if withdrawUnknownPut has spent the ID, and fails if another request has.
-			if _, err = proposeCommand[response](ctx, s, newEmptyTxnCommand(creationID)); err == nil {
+			if _, err = s.config.Server.ProposeAsCaller(ctx, newEmptyTxnCommand(creationID)); err == nil {
 				continue
 			}
 		}
-		if (errors.Is(err, rpctypes.ErrGRPCTimeout) || isServerStopped(err)) && len(attempts.abandonedIDs) > 0 {
+		if (errors.Is(err, rpctypes.ErrGRPCTimeout) || isServerStopped(err)) && len(attempts.AbandonedIDs) > 0 {
 			creation.withdrawAbandonedJoins(attempts)
 		}
 		if err != nil {
@@ -73,8 +74,8 @@ func (s *Server) joinSharedCandidate(ctx context.Context, put *pb.PutRequest, cr
 		call := creation.newJoin(attempts)
 		if err = call.addCandidate(); err == nil {
 			return call, nil
-		} else if !errors.Is(err, errSessionExpired) {
-			creation.withdrawCandidate()
+		} else if !errors.Is(err, ErrSessionExpired) {
+			creation.WithdrawCandidate()
 			if err = creation.convertJoinError(err); err != nil {
 				return nil, err
 			}
@@ -89,23 +90,23 @@ func (s *Server) joinSharedCandidate(ctx context.Context, put *pb.PutRequest, cr
 
 // rejoinQueuedCandidate continues a call that has outlived the request ID of the creation c. It never
 // creates the key, because no record shows any more whether another attempt has returned and released it.
-func (c *candidacy) rejoinQueuedCandidate(attempts lockAttempts) (*candidacy, error) {
+func (c *Candidacy) rejoinQueuedCandidate(attempts Attempts) (*Candidacy, error) {
 	c.createRevision = attempts.queuedRevision
 	call := c.newJoin(attempts)
 	call.creation = nil // Its put cannot be withdrawn, and its outcome cannot be recorded.
 	err := call.addCandidate()
-	if errors.Is(err, errSessionExpired) {
-		err = errLockRequestIDExpired
+	if errors.Is(err, ErrSessionExpired) {
+		err = ErrRequestIDExpired
 	}
 	return call, err
 }
 
-func (s *Server) newCreation(ctx context.Context, put *pb.PutRequest, creationID string) *candidacy {
+func (s *Service) newCreation(ctx context.Context, put *pb.PutRequest, creationID string) *Candidacy {
 	creation := s.newCandidacy(ctx, put, creationID)
 	// A withdrawal that deletes the key proves that no attempt has returned it, whichever has recorded outcomeReturned.
-	creation.afterDeletion = func(ctx context.Context, last *candidacy) {
-		// The withdrawal may have moved to a later Server.
-		creation := last.server.newCandidacy(last.callCtx, put, creationID)
+	creation.afterDeletion = func(ctx context.Context, last *Candidacy) {
+		// The withdrawal may have moved to a later Service.
+		creation := last.service.newCandidacy(last.callCtx, put, creationID)
 		creation.user = last.user
 		if _, err := creation.proposeWithoutToken(ctx, creation.newOutcomeCommand(correctionStep, outcomeAbandoned)); err != nil {
 			// A member that lagged may not have known the user. Without the correction, a repetition may be refused, which is safe.
@@ -116,7 +117,7 @@ func (s *Server) newCreation(ctx context.Context, put *pb.PutRequest, creationID
 }
 
 // withdrawAbandonedJoins follows a timeout of the creation c, without whose create revision the joins of earlier attempts cannot be repeated.
-func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
+func (c *Candidacy) withdrawAbandonedJoins(attempts Attempts) {
 	c.retryInBackground(func(ctx context.Context) error {
 		if err := c.withdrawUnknownPut(ctx); isTransient(err) || isServerStopped(err) {
 			return err
@@ -126,8 +127,8 @@ func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
 			join.withdrawUnknownPuts(join.abandonedIDs)
 		}
 		// An earlier attempt may have gone on to create the key again.
-		next := c.server.newCreation(c.callCtx, c.put.Put, deriveRequestID(c.put.RequestID, "creation"))
-		if next.user = c.user; c.server.state.HasRequestRecord(next.put.RequestID) {
+		next := c.service.newCreation(c.callCtx, c.put.Put, DeriveRequestID(c.put.RequestID, "creation"))
+		if next.user = c.user; c.service.config.State.HasRequestRecord(next.put.RequestID) {
 			next.withdrawAbandonedJoins(attempts)
 		}
 		return nil
@@ -136,14 +137,14 @@ func (c *candidacy) withdrawAbandonedJoins(attempts lockAttempts) {
 
 // convertJoinError reports a lack of space as an unknown outcome while another attempt keeps the key of the creation c.
 // It returns nil if an attempt has abandoned that key and gone on to the next creation, which then decides.
-func (c *candidacy) convertJoinError(joinErr error) error {
-	if status.Code(joinErr) != codes.ResourceExhausted && !isProvisionalRefusal(joinErr) || isTransient(joinErr) {
+func (c *Candidacy) convertJoinError(joinErr error) error {
+	if status.Code(joinErr) != codes.ResourceExhausted && !c.service.config.Server.IsProvisionalRefusal(joinErr) || isTransient(joinErr) {
 		return joinErr
 	}
-	found, err := c.server.readCandidates(c.callCtx, &pb.RangeRequest{Key: c.key})
+	found, err := c.service.readCandidates(c.callCtx, &pb.RangeRequest{Key: c.key})
 	if err == nil && (len(found.Kvs) == 0 || found.Kvs[0].CreateRevision != c.createRevision) {
 		// This attempt starts no creation, because one that fits while its join does not would repeat without end.
-		if err := c.recordAbandonment(); err != nil || c.server.state.HasRequestRecord(deriveRequestID(c.put.RequestID, "creation")) {
+		if err := c.recordAbandonment(); err != nil || c.service.config.State.HasRequestRecord(DeriveRequestID(c.put.RequestID, "creation")) {
 			return err
 		}
 		return joinErr
@@ -152,36 +153,36 @@ func (c *candidacy) convertJoinError(joinErr error) error {
 		"tailrace: an earlier attempt has left the key %.256q, which may be the owner, and this attempt cannot join it: %s", c.key, status.Convert(joinErr).Message())
 }
 
-// newJoin returns an attempt's own part in the key of c. Its put fails with errSessionExpired if that key is gone.
-func (c *candidacy) newJoin(attempts lockAttempts) *candidacy {
+// newJoin returns an attempt's own part in the key of c. Its put fails with ErrSessionExpired if that key is gone.
+func (c *Candidacy) newJoin(attempts Attempts) *Candidacy {
 	exists := &pb.Compare{Key: c.key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: c.createRevision}}
 	put := &pb.PutRequest{Key: c.key, IgnoreValue: true, IgnoreLease: true, PrevKv: true}
 	join := *c
 	// An attempt may join several keys in turn. One that ran on a member of release 0.2 has used its own ID.
-	join.creation, join.abandonedIDs = c, slices.Clone(attempts.abandonedIDs)
-	for _, id := range attempts.abandonedIDs {
-		join.abandonedIDs = append(join.abandonedIDs, deriveRequestID(id, c.put.RequestID))
+	join.creation, join.abandonedIDs = c, slices.Clone(attempts.AbandonedIDs)
+	for _, id := range attempts.AbandonedIDs {
+		join.abandonedIDs = append(join.abandonedIDs, DeriveRequestID(id, c.put.RequestID))
 	}
 	join.put = command.Command{Txn: &pb.TxnRequest{
 		Compare: []*pb.Compare{exists}, Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}},
 	}}
-	if attempts.putID != "" {
-		join.put.RequestID = deriveRequestID(attempts.putID, c.put.RequestID)
+	if attempts.PutID != "" {
+		join.put.RequestID = DeriveRequestID(attempts.PutID, c.put.RequestID)
 	}
 	return &join
 }
 
-// recordReturn precedes the response of a join.
-func (c *candidacy) recordReturn() error {
+// RecordReturn precedes the response of a join.
+func (c *Candidacy) RecordReturn() error {
 	hasOther, err := c.creation.recordOutcome(c.callCtx, outcomeStep, outcomeReturned)
 	if hasOther {
-		return errSessionExpired
+		return ErrSessionExpired
 	}
 	return err
 }
 
 // recordAbandonment fails if an attempt may have returned the deleted key that c has created.
-func (c *candidacy) recordAbandonment() error {
+func (c *Candidacy) recordAbandonment() error {
 	if isReturned, err := c.recordOutcome(c.callCtx, outcomeStep, outcomeAbandoned); !isReturned {
 		return err
 	}
@@ -193,8 +194,8 @@ func (c *candidacy) recordAbandonment() error {
 
 // recordOutcome reports whether step already has the other outcome for the key that c has created.
 // A transaction without an effect suffices, because a request ID accepts only its first payload.
-func (c *candidacy) recordOutcome(ctx context.Context, step string, outcome candidateOutcome) (hasOther bool, err error) {
-	_, err = proposeCommand[response](ctx, c.server, c.newOutcomeCommand(step, outcome))
+func (c *Candidacy) recordOutcome(ctx context.Context, step string, outcome candidateOutcome) (hasOther bool, err error) {
+	_, err = c.service.config.Server.ProposeAsCaller(ctx, c.newOutcomeCommand(step, outcome))
 	// After an expiry, apply refuses every later attempt too, or has this outcome without its response.
 	if hasOther = errors.Is(err, state.ErrRequestIDReused); hasOther || hasRequestIDExpired(err) {
 		return hasOther, nil
@@ -202,9 +203,9 @@ func (c *candidacy) recordOutcome(ctx context.Context, step string, outcome cand
 	return false, err
 }
 
-func (c *candidacy) newOutcomeCommand(step string, outcome candidateOutcome) command.Command {
+func (c *Candidacy) newOutcomeCommand(step string, outcome candidateOutcome) command.Command {
 	payload := &pb.Compare{Key: c.key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(outcome)}}
-	return command.Command{RequestID: deriveRequestID(c.put.RequestID, step), Txn: &pb.TxnRequest{Compare: []*pb.Compare{payload}}}
+	return command.Command{RequestID: DeriveRequestID(c.put.RequestID, step), Txn: &pb.TxnRequest{Compare: []*pb.Compare{payload}}}
 }
 
 // hasRequestIDExpired reports whether err refuses a UUIDv7 as too old, or another ID whose response is gone.

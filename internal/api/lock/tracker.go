@@ -1,4 +1,4 @@
-package api
+package lock
 
 import (
 	"context"
@@ -42,7 +42,7 @@ type candidateTrackers struct {
 
 // candidateTracker follows the candidates of one name for all calls on this
 // member. After one scan it reads each change once, and wakes only the calls
-// that the change concerns.
+// that the change concerns. It reads without an identity, so Server.AuthorizeRead precedes each use.
 type candidateTracker struct {
 	keys keyrange.Range
 	stop context.CancelFunc
@@ -77,7 +77,7 @@ type turnWaiter struct {
 }
 
 // acquireTracker is followed by releaseTracker.
-func (s *Server) acquireTracker(keys keyrange.Range) *candidateTracker {
+func (s *Service) acquireTracker(keys keyrange.Range) *candidateTracker {
 	trackers := &s.candidates
 	trackers.mutex.Lock()
 	defer trackers.mutex.Unlock()
@@ -86,19 +86,19 @@ func (s *Server) acquireTracker(keys keyrange.Range) *candidateTracker {
 	}
 	tracker := trackers.byPrefix[string(keys.Key)]
 	if tracker == nil {
-		ctx, stop := context.WithCancel(s.drainCtx)
+		ctx, stop := context.WithCancel(s.config.DrainCtx)
 		tracker = &candidateTracker{
 			keys: keys, stop: stop, advanced: make(chan struct{}),
 			waiters: btree.NewG(candidateTreeDegree, func(a, b *turnWaiter) bool { return a.isOlderThan(b.candidate) }),
 		}
 		trackers.byPrefix[string(keys.Key)] = tracker
-		s.tasks.Go(func() { s.runTracker(ctx, tracker) })
+		s.config.Tasks.Go(func() { s.runTracker(ctx, tracker) })
 	}
 	tracker.referenceCount++
 	return tracker
 }
 
-func (s *Server) releaseTracker(tracker *candidateTracker) {
+func (s *Service) releaseTracker(tracker *candidateTracker) {
 	trackers := &s.candidates
 	trackers.mutex.Lock()
 	defer trackers.mutex.Unlock()
@@ -128,7 +128,7 @@ func (t *candidateTrackers) removeTracker(tracker *candidateTracker) {
 	}
 }
 
-func (s *Server) runTracker(ctx context.Context, tracker *candidateTracker) {
+func (s *Service) runTracker(ctx context.Context, tracker *candidateTracker) {
 	var err error
 	for err == nil || errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		err = s.followCandidates(ctx, tracker)
@@ -144,7 +144,7 @@ func (s *Server) runTracker(ctx context.Context, tracker *candidateTracker) {
 }
 
 // followCandidates scans the candidates and then applies their events. It returns nil if it needs another scan.
-func (s *Server) followCandidates(ctx context.Context, tracker *candidateTracker) error {
+func (s *Service) followCandidates(ctx context.Context, tracker *candidateTracker) error {
 	queue, revision, err := s.scanCandidates(ctx, tracker.keys)
 	if err != nil {
 		queue.releaseMemory()
@@ -152,7 +152,7 @@ func (s *Server) followCandidates(ctx context.Context, tracker *candidateTracker
 	}
 	tracker.replaceQueue(queue, revision)
 	for {
-		events, err := s.hub.WaitForEvents(ctx, &pb.WatchCreateRequest{Key: tracker.keys.Key, RangeEnd: tracker.keys.End, StartRevision: revision + 1})
+		events, err := s.config.Hub.WaitForEvents(ctx, &pb.WatchCreateRequest{Key: tracker.keys.Key, RangeEnd: tracker.keys.End, StartRevision: revision + 1})
 		if errors.As(err, new(watch.LargeRevisionError)) {
 			return nil
 		} else if err != nil {
@@ -166,15 +166,15 @@ func (s *Server) followCandidates(ctx context.Context, tracker *candidateTracker
 	}
 }
 
-func (s *Server) scanCandidates(ctx context.Context, keys keyrange.Range) (queue *candidateQueue, revision int64, err error) {
-	view, err := s.state.Store().NewView()
+func (s *Service) scanCandidates(ctx context.Context, keys keyrange.Range) (queue *candidateQueue, revision int64, err error) {
+	view, err := s.config.State.Store().NewView()
 	if err != nil {
 		return nil, 0, err
 	}
 	defer view.Close()
 	queue = newCandidateQueue(maxQueueBytes)
 	queue.sharedBytes = &s.candidates.queueBytes
-	err = s.state.ScanPaced(ctx, view, mvcc.Query{Key: keys.Key, End: keys.End, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
+	err = s.config.State.ScanPaced(ctx, view, mvcc.Query{Key: keys.Key, End: keys.End, KeysOnly: true}, func(keyValue *mvccpb.KeyValue) bool {
 		s.candidates.examinedCount.Add(1)
 		queue.addCandidate(candidate{keyValue.CreateRevision, string(keyValue.Key)})
 		return true
