@@ -2,36 +2,65 @@ package api
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	wire "github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
-func TestHedgesOfABurstStayWithinTheirWindow(t *testing.T) {
-	queue := &renewalQueue{server: &Server{}}
-	addOverdueRenewal := func(id int64, allowedDelay time.Duration) {
-		queue.hedges.addProposed(&renewal{id: id, allowedDelay: allowedDelay, proposedAt: time.Now().Add(-2 * time.Hour)})
-	}
-	takeHedges := func() []hedgeRequest { return queue.takeHedges([]uint64{linkedPeerID})[linkedPeerID] }
-	for id := range int64(3 * hedgeWindow) {
-		addOverdueRenewal(id, time.Hour)
-	}
-	first := takeHedges()
-	require.Equal(t, hedgeWindow, len(first)) //nolint:testifylint // Len would print all.
-	require.Empty(t, takeHedges())
+func TestOnlySuccessfulHedgesAdmitFurtherOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := &renewalQueue{server: &Server{}}
+		stream := queue.openStream(func(error) {})
+		stream.close()
+		addOverdueRenewal := func(id int64, allowedDelay time.Duration) {
+			queue.hedges.addProposed(&renewal{stream: stream, id: id, allowedDelay: allowedDelay, proposedAt: time.Now().Add(-allowedDelay)})
+		}
+		takeHedges := func() (sequences []uint64) {
+			for _, request := range queue.takeHedges([]uint64{linkedPeerID})[linkedPeerID] {
+				sequences = append(sequences, request.sequence)
+			}
+			return sequences
+		}
+		for id := range int64(3 * hedgeBurst) {
+			addOverdueRenewal(id, maxRenewalDelay)
+		}
+		first := takeHedges()
+		require.Len(t, first, hedgeBurst)
+		queue.removeProposed(queue.hedges.proposed[first[0]])
+		require.Empty(t, takeHedges(), "the member's own result was faster")
 
-	queue.hedges.proposed[first[0].sequence].hedgedAt = time.Time{}
-	require.Equal(t, first[:1], takeHedges(), "an unanswered hedge is repeated")
-	queue.hedges.removeProposed(queue.hedges.proposed[first[0].sequence])
-	require.Len(t, takeHedges(), 1, "each result admits one more")
+		var results wire.Writer
+		wire.WriteList(&results, []hedgeResult{{sequence: first[1], ttl: 60}}, writeHedgeResult)
+		queue.receiveHedgeResults(linkedPeerID, results)
+		require.Len(t, takeHedges(), 1, "the hedge was faster")
+		time.Sleep(10 * hedgeCharge)
+		require.Len(t, takeHedges(), 10)
 
-	addOverdueRenewal(-1, maxUrgentDelay)
-	urgent := takeHedges()
-	require.Len(t, urgent, 1)
-	require.EqualValues(t, -1, urgent[0].proposal.LeaseRenew.ID)
+		queue.hedges.proposed[first[2]].hedgedAt = time.Time{}
+		require.Equal(t, first[2:3], takeHedges(), "an unanswered hedge is repeated")
+		addOverdueRenewal(-1, maxUrgentDelay)
+		require.Equal(t, []uint64{queue.hedges.lastSequence}, takeHedges())
+	})
+}
+
+func TestRepeatOfAnAnsweredRenewalFollowsTheWaitingStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := &renewalQueue{proposedCount: 2 * renewalWindow << maxWindowDoublings}
+		answered, waiting := queue.openStream(func(error) {}), queue.openStream(func(error) {})
+		first := &renewal{stream: answered, proposedAt: time.Now()}
+		answered.newest = map[int64]*renewal{first.id: {stream: answered, allowedDelay: maxUrgentDelay}}
+		time.Sleep(time.Second)
+		queue.markReady(&renewal{stream: waiting, allowedDelay: maxRenewalDelay}, time.Now())
+		time.Sleep(time.Second)
+		queue.finishRenewal(first, &pb.LeaseKeepAliveResponse{TTL: 60}, nil)
+		require.Len(t, queue.waiting, 2)
+		require.Same(t, waiting, queue.waiting[0])
+	})
 }
 
 func TestRepeatsBeyondTheLimitOfRenewalsShareOneCommand(t *testing.T) {

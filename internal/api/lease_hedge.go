@@ -24,9 +24,6 @@ const (
 	// hedgeLifetime keeps a peer that was paused from renewing a lease that is abandoned by then.
 	// It covers the difference between two estimates of the store's time.
 	hedgeLifetime = 4 * time.Second
-	// hedgeWindow limits a member's hedged renewals, the urgent ones apart from the others. Every member applies
-	// each hedge, so without a limit a lag that all members share would multiply the load that causes it.
-	hedgeWindow = renewalWindow
 	// maxServedHedges limits the renewals that a member has in the log for its peers.
 	maxServedHedges = renewalWindow << maxWindowDoublings
 )
@@ -48,8 +45,8 @@ type Peers interface {
 type renewalHedges struct {
 	// proposed holds the renewals that wait for a result, by their sequence.
 	proposed map[uint64]*renewal
-	// These count the renewals in proposed that have a hedge. Each is at most hedgeWindow.
-	urgentHedgedCount, otherHedgedCount int
+	// The budgets are separate, so that a burst of long leases leaves hedges to the short ones.
+	urgentBudget, otherBudget hedgeBudget
 	// lastSequence starts at random, so that no result for an earlier Server matches.
 	lastSequence uint64
 	// preferredPeerID is the last peer that answered.
@@ -83,33 +80,14 @@ func (h *renewalHedges) addProposed(r *renewal) {
 	r.sequence, r.hedgedAt, h.proposed[h.lastSequence] = h.lastSequence, r.proposedAt, r
 }
 
-func (h *renewalHedges) removeProposed(r *renewal) {
-	delete(h.proposed, r.sequence)
-	if r.hedgeCount > 0 {
-		*h.getHedgedCount(r)--
-	}
-}
-
-func (h *renewalHedges) getHedgedCount(r *renewal) *int {
+func (h *renewalHedges) getBudget(r *renewal) *hedgeBudget {
 	if r.allowedDelay <= maxUrgentDelay {
-		return &h.urgentHedgedCount
+		return &h.urgentBudget
 	}
-	return &h.otherHedgedCount
+	return &h.otherBudget
 }
 
-// admitHedge counts one more hedge of r, unless it would be the first and exceed hedgeWindow.
-func (h *renewalHedges) admitHedge(r *renewal, now time.Time) bool {
-	if count := h.getHedgedCount(r); r.hedgeCount == 0 {
-		if *count == hedgeWindow {
-			return false
-		}
-		*count++
-	}
-	r.hedgedAt, r.hedgeCount = now, r.hedgeCount+1
-	return true
-}
-
-// sendHedges asks one more peer for each renewal that is overdue, within hedgeWindow.
+// sendHedges asks one more peer for each renewal that is overdue, within its hedgeBudget.
 func (q *renewalQueue) sendHedges() {
 	peers := q.server.peers
 	lag := peers.GetLag()
@@ -161,8 +139,10 @@ func (q *renewalQueue) takeHedges(peerIDs []uint64) (requestsByPeerID map[uint64
 		if now.Sub(r.hedgedAt) < max(r.allowedDelay, minHedgeDelay)<<(r.hedgeCount/len(peerIDs)) {
 			continue
 		}
-		if peerID := peerIDs[(firstIndex+r.hedgeCount)%len(peerIDs)]; q.hedges.admitHedge(r, now) {
+		if r.hedgeCount > 0 || q.hedges.getBudget(r).tryCharge(now) {
+			peerID := peerIDs[(firstIndex+r.hedgeCount)%len(peerIDs)]
 			requestsByPeerID[peerID] = append(requestsByPeerID[peerID], hedgeRequest{sequence, r.newCommand()})
+			r.hedgedAt, r.hedgeCount = now, r.hedgeCount+1
 		}
 	}
 	return requestsByPeerID
@@ -194,15 +174,17 @@ func (q *renewalQueue) receiveHedgeRequests(peerID uint64, payload []byte) {
 	go func() {
 		defer q.hedges.servedCount.Add(-count)
 		w := wire.Writer(newPeerMessage(topicHedgeResults))
-		wire.WriteList(&w, q.proposeHedges(requests), func(w *wire.Writer, result hedgeResult) {
-			w.WriteUint(result.sequence)
-			w.WriteInt(result.revision)
-			w.WriteInt(result.ttl)
-			w.WriteUint(uint64(status.Code(result.err)))
-			w.WriteString(status.Convert(result.err).Message())
-		})
+		wire.WriteList(&w, q.proposeHedges(requests), writeHedgeResult)
 		q.server.peers.SendToPeer(peerID, w)
 	}()
+}
+
+func writeHedgeResult(w *wire.Writer, result hedgeResult) {
+	w.WriteUint(result.sequence)
+	w.WriteInt(result.revision)
+	w.WriteInt(result.ttl)
+	w.WriteUint(uint64(status.Code(result.err)))
+	w.WriteString(status.Convert(result.err).Message())
 }
 
 // proposeHedges returns the results of those requests that were applied.
@@ -241,6 +223,7 @@ func (q *renewalQueue) receiveHedgeResults(peerID uint64, payload []byte) {
 	for _, result := range results {
 		if hedged := q.hedges.proposed[result.sequence]; hedged != nil {
 			q.hedges.preferredPeerID, q.hedges.answeredAt = peerID, time.Now()
+			q.hedges.getBudget(hedged).refundCharge()
 			q.removeProposed(hedged)
 			q.finishRenewal(hedged, &pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{Revision: result.revision}, ID: hedged.id, TTL: result.ttl}, result.err)
 		}

@@ -157,6 +157,10 @@ func computeAllowedDelay(age, remaining time.Duration) time.Duration {
 	case age < firstResponseTimeout:
 		remaining = min(remaining, firstResponseTimeout)
 	}
+	return limitAllowedDelay(remaining)
+}
+
+func limitAllowedDelay(remaining time.Duration) time.Duration {
 	return min(max(remaining, time.Second)/renewalDelayDivisor, maxRenewalDelay)
 }
 
@@ -268,7 +272,7 @@ func (r *renewal) resume(results []state.Result, err error) {
 func (q *renewalQueue) removeProposed(r *renewal) {
 	q.proposedCount--
 	r.stream.proposedCount--
-	q.hedges.removeProposed(r)
+	delete(q.hedges.proposed, r.sequence)
 }
 
 // finishRenewal takes the result of apply for r.
@@ -279,6 +283,10 @@ func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResp
 	q.hasNewResult = true
 	switch next := s.newest[r.id]; {
 	case s.isClosed:
+	case next != r && r.getTTL() > 0:
+		// Its client now gets a TTL from r, so it goes after the streams that still wait for one.
+		next.allowedDelay = limitAllowedDelay(time.Duration(r.getTTL()) * time.Second)
+		q.markReady(next, time.Now())
 	case next != r:
 		q.markReady(next, r.proposedAt)
 	case len(s.newest) > 1:

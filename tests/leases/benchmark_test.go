@@ -118,7 +118,7 @@ func BenchmarkOutage(b *testing.B) {
 		later := stopLaterProbe()
 		reportWrites(b, "after", later)
 		b.ReportMetric(max(measureRecovery(first, healedAt, time.Second), measureRecovery(later, healedAt, time.Second)).Seconds(), "last-stall-s")
-		b.Log("write p99 in ms, for each second from 5 s after the outage:", listWriteP99s(later))
+		b.Logf("write p99 in ms, for each second from %.0f s after the outage: %v", later.MeasurementStart.Sub(healedAt).Seconds(), listWriteP99s(later))
 		b.ReportMetric(float64(held.countClosed()), "given-up")
 		b.ReportMetric(float64(len(held)-countKeys(b.Context(), b, clients[0])), "expired")
 	}
