@@ -1,6 +1,6 @@
 # 2.4 Lock and Campaign ignored the request ID
 
-Status: partly fixed; no fix is possible for the rest
+Status: fixed
 
 ## Found by
 
@@ -54,9 +54,11 @@ An independent tester (a model) of the fix found four regressions in its first f
 The client first took any attempt of 10 s for one that had waited. The tester showed that a timeout or a paused member then let an expired ID take a released lock again.
 A member now sends the response header `tailrace-lock-queued` once the attempt has joined the key, the proxy passes it on at once, and only that counts.
 
-One case is left. Two calls under one ID are queued at the same time, one returns the key and releases it, and the other fails over after the ID has expired. It then queues again.
-The records of the ID are gone, so the state is the same as after a graceful stop has withdrawn the key of a single waiting call, which must fail over.
-`TestConcurrentRepetitionThatFailsOverAfterExpiryHasNoEffect` is expected to fail.
+One case was left. Two calls under one ID were queued at the same time, one returned the key and released it, and the other failed over after the ID had expired. It then queued again.
+
+## Second fix
+
+A call whose ID has expired joins only the key that it was queued with, and never creates one ([definite answers](../definite-answers.md)). `internal/api/lockexpiry_test.go` tests it.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 2.7 A write applied after a quota had refused its retry
 
-Status: partly fixed; no fix is possible for the rest
+Status: fixed
 
 ## Found by
 
@@ -26,7 +26,7 @@ A write that a quota refused needs a new request ID.
 
 ## Test
 
-`TestRefusalForSpaceHoldsForEveryAttempt` in `internal/state`. `TestRefusalOfAPermanentIDHoldsAfterARaiseOfTheQuota` is an expected failure.
+`TestRefusalForSpaceHoldsForEveryAttempt` in `internal/state`.
 
 ## Independent check
 
@@ -46,7 +46,7 @@ From feature version 4:
 Those refused writes now reach the log. After a disk alarm, puts with a UUIDv7 can be refused for 1 s longer, and those of a client whose clock is behind until its IDs have passed the spans.
 `TestRefusalBeyondTheLimitOfRecordsHoldsForEveryAttempt`, `TestRefusalsWithoutRecordsAffectOnlyTheirSpan`, `TestRefusalForTheResponseSizeHoldsForEveryAttempt` and `TestLeakedLeasesStopAtTheLimitOfTheMemory` test it.
 
-## The rest
+## What the second fix left
 
 A member cannot tell a first attempt from a retry whose predecessor waits at a paused member. A first attempt must get etcd's error, so both get it, and only stored state can then stop the predecessor.
 
@@ -55,6 +55,11 @@ A member cannot tell a first attempt from a retry whose predecessor waits at a p
 - A span of timestamps ahead of the date would let one wrong clock block the later puts of every client.
 
 Only the caller knows of the earlier attempt. The Go client and the proxy report an unknown outcome.
+
+## Third fix
+
+A first attempt need not get etcd's error: only callers with a request ID are concerned, and etcd has none. A refusal without a record or span is now `Unavailable` with its cause ([definite answers](../definite-answers.md)).
+`TestRefusalIsProvisionalExactlyIfAnotherAttemptCanApply` and `TestRefusalForSpaceIsDefiniteOnlyIfItHolds` test it.
 
 ## Refusals for the size of a request
 
