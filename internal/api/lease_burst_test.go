@@ -41,16 +41,34 @@ func TestOnlySuccessfulHedgesAdmitFurtherOnes(t *testing.T) {
 		time.Sleep(10 * hedgeCharge)
 		require.Len(t, takeHedges(), 10)
 
-		queue.hedges.proposed[first[2]].hedgedAt = time.Time{}
+		queue.hedges.proposed[first[2]].nextHedgeAt = time.Time{}
 		require.Equal(t, first[2:3], takeHedges(), "an unanswered hedge is repeated")
 		addOverdueRenewal(-1, maxUrgentDelay)
 		require.Equal(t, []uint64{queue.hedges.lastSequence}, takeHedges())
+
+		for _, r := range queue.hedges.proposed {
+			queue.removeProposed(r)
+		}
+		time.Sleep(time.Hour)
+		require.Empty(t, takeHedges(), "a renewal with a result needs no hedge")
 	})
+}
+
+func TestWindowGrowsForASlowStoreButNotBehindApply(t *testing.T) {
+	peers, now := &peerFixture{}, time.Now()
+	queue, overdue := &renewalQueue{server: &Server{peers: peers}}, &renewalStream{readyAt: now.Add(-time.Minute), allowedDelay: maxRenewalDelay}
+	peers.lag.Store(int64(minBacklogLag))
+	peers.uncommittedLag.Store(int64(minBacklogLag))
+	require.Equal(t, renewalWindow<<maxWindowDoublings, queue.computeWindow(overdue, now))
+	peers.uncommittedLag.Store(0)
+	require.Equal(t, renewalWindow<<maxBacklogDoublings, queue.computeWindow(overdue, now))
+	queue.hedges.answeredAt = now
+	require.Equal(t, renewalWindow<<maxWindowDoublings, queue.computeWindow(overdue, now), "a peer answers the hedges")
 }
 
 func TestRepeatOfAnAnsweredRenewalFollowsTheWaitingStreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := &renewalQueue{proposedCount: 2 * renewalWindow << maxWindowDoublings}
+		queue := &renewalQueue{server: &Server{}, proposedCount: 2 * renewalWindow << maxWindowDoublings}
 		answered, waiting := queue.openStream(func(error) {}), queue.openStream(func(error) {})
 		first := &renewal{stream: answered, proposedAt: time.Now()}
 		answered.newest = map[int64]*renewal{first.id: {stream: answered, allowedDelay: maxUrgentDelay}}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -45,8 +46,10 @@ type Peers interface {
 type renewalHedges struct {
 	// proposed holds the renewals that wait for a result, by their sequence.
 	proposed map[uint64]*renewal
-	// The budgets are separate, so that a burst of long leases leaves hedges to the short ones.
-	urgentBudget, otherBudget hedgeBudget
+	// hedged holds those of them that have a hedge. Each other one is in the hedgeQueue that getQueue selects.
+	hedged map[uint64]*renewal
+	// The queues are separate, so that a burst of long leases leaves hedges to the short ones.
+	urgentQueue, otherQueue hedgeQueue
 	// lastSequence starts at random, so that no result for an earlier Server matches.
 	lastSequence uint64
 	// preferredPeerID is the last peer that answered.
@@ -72,19 +75,31 @@ func (r *renewal) newCommand() command.Command {
 	return command.Command{Identity: r.identity, LeaseRenew: &pb.LeaseKeepAliveRequest{ID: r.id}}
 }
 
+func (r *renewal) getHedgeDelay() time.Duration { return max(r.allowedDelay, minHedgeDelay) }
+
 func (h *renewalHedges) addProposed(r *renewal) {
 	if h.proposed == nil {
-		h.proposed, h.lastSequence = map[uint64]*renewal{}, rand.Uint64()
+		h.proposed, h.hedged, h.lastSequence = map[uint64]*renewal{}, map[uint64]*renewal{}, rand.Uint64()
 	}
 	h.lastSequence++
-	r.sequence, r.hedgedAt, h.proposed[h.lastSequence] = h.lastSequence, r.proposedAt, r
+	r.sequence, r.nextHedgeAt, h.proposed[h.lastSequence] = h.lastSequence, r.proposedAt.Add(r.getHedgeDelay()), r
+	heap.Push(h.getQueue(r), r)
 }
 
-func (h *renewalHedges) getBudget(r *renewal) *hedgeBudget {
-	if r.allowedDelay <= maxUrgentDelay {
-		return &h.urgentBudget
+func (h *renewalHedges) removeProposed(r *renewal) {
+	delete(h.proposed, r.sequence)
+	if r.hedgeCount > 0 {
+		delete(h.hedged, r.sequence)
+	} else {
+		heap.Remove(h.getQueue(r), r.hedgeIndex)
 	}
-	return &h.otherBudget
+}
+
+func (h *renewalHedges) getQueue(r *renewal) *hedgeQueue {
+	if r.allowedDelay <= maxUrgentDelay {
+		return &h.urgentQueue
+	}
+	return &h.otherQueue
 }
 
 // sendHedges asks one more peer for each renewal that is overdue, within its hedgeBudget.
@@ -114,7 +129,7 @@ func (q *renewalQueue) detectUnansweredHedges() {
 	peerCount := len(q.server.peers.ListPeerIDs())
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, r := range q.hedges.proposed {
+	for _, r := range q.hedges.hedged {
 		if r.hedgeCount > peerCount && q.hedges.answeredAt.Before(r.proposedAt) {
 			q.hedges.areUnanswered.Store(true)
 			return
@@ -135,14 +150,20 @@ func (q *renewalQueue) takeHedges(peerIDs []uint64) (requestsByPeerID map[uint64
 		firstIndex = int(q.server.memberID % uint64(len(peerIDs)))
 	}
 	requestsByPeerID, now := map[uint64][]hedgeRequest{}, time.Now()
-	for sequence, r := range q.hedges.proposed {
-		if now.Sub(r.hedgedAt) < max(r.allowedDelay, minHedgeDelay)<<(r.hedgeCount/len(peerIDs)) {
-			continue
+	addHedge := func(r *renewal) {
+		peerID := peerIDs[(firstIndex+r.hedgeCount)%len(peerIDs)]
+		requestsByPeerID[peerID] = append(requestsByPeerID[peerID], hedgeRequest{r.sequence, r.newCommand()})
+		r.hedgeCount++
+		r.nextHedgeAt, q.hedges.hedged[r.sequence] = now.Add(r.getHedgeDelay()<<(r.hedgeCount/len(peerIDs))), r
+	}
+	for _, r := range q.hedges.hedged {
+		if !now.Before(r.nextHedgeAt) {
+			addHedge(r)
 		}
-		if r.hedgeCount > 0 || q.hedges.getBudget(r).tryCharge(now) {
-			peerID := peerIDs[(firstIndex+r.hedgeCount)%len(peerIDs)]
-			requestsByPeerID[peerID] = append(requestsByPeerID[peerID], hedgeRequest{sequence, r.newCommand()})
-			r.hedgedAt, r.hedgeCount = now, r.hedgeCount+1
+	}
+	for _, queue := range []*hedgeQueue{&q.hedges.urgentQueue, &q.hedges.otherQueue} {
+		for r := queue.takeOverdue(now); r != nil; r = queue.takeOverdue(now) {
+			addHedge(r)
 		}
 	}
 	return requestsByPeerID
@@ -223,7 +244,7 @@ func (q *renewalQueue) receiveHedgeResults(peerID uint64, payload []byte) {
 	for _, result := range results {
 		if hedged := q.hedges.proposed[result.sequence]; hedged != nil {
 			q.hedges.preferredPeerID, q.hedges.answeredAt = peerID, time.Now()
-			q.hedges.getBudget(hedged).refundCharge()
+			q.hedges.getQueue(hedged).budget.refundCharge()
 			q.removeProposed(hedged)
 			q.finishRenewal(hedged, &pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{Revision: result.revision}, ID: hedged.id, TTL: result.ttl}, result.err)
 		}

@@ -25,6 +25,9 @@ const (
 	// has waited for its allowed delay, so that a slow store loses no lease to it.
 	renewalWindow      = 2048
 	maxWindowDoublings = 5
+	// maxBacklogDoublings replaces maxWindowDoublings while apply lags by minBacklogLag.
+	maxBacklogDoublings = 2
+	minBacklogLag       = 500 * time.Millisecond
 	// The allowed delay is a part of the time that the lease has left, and at most maxRenewalDelay.
 	renewalDelayDivisor = 16
 	maxRenewalDelay     = 2 * time.Second
@@ -46,10 +49,10 @@ type renewal struct {
 	// proposedAt is zero until the proposal, and index locates the result.
 	proposedAt time.Time
 	index      int
-	// sequence identifies the renewal in its hedges, the last of which was sent at hedgedAt.
-	sequence   uint64
-	hedgeCount int
-	hedgedAt   time.Time
+	// sequence identifies the renewal in its hedges. hedgeIndex locates it in its hedgeQueue while hedgeCount is 0.
+	sequence               uint64
+	hedgeCount, hedgeIndex int
+	nextHedgeAt            time.Time
 	// requestCount is the number of its entries in keepAliveCall.pending. Only that call uses it.
 	requestCount int
 
@@ -202,12 +205,22 @@ func (q *renewalQueue) markReady(r *renewal, since time.Time) {
 	}
 }
 
+// computeWindow returns the window for the ready renewals of s. Behind a backlog of apply, more renewals would only time
+// out and be sent again. That does not hold while peers answer the hedges, because a hedge needs a proposal.
+func (q *renewalQueue) computeWindow(s *renewalStream, now time.Time) int {
+	doublings := min(now.Sub(s.readyAt)/s.allowedDelay, maxWindowDoublings)
+	if peers := q.server.peers; peers != nil && peers.GetApplyLag() >= minBacklogLag && now.Sub(q.hedges.answeredAt) > hedgeLifetime {
+		doublings = min(doublings, maxBacklogDoublings)
+	}
+	return renewalWindow << doublings
+}
+
 // proposeReady fills the window. It takes whole streams, because each answers in order.
 // A stream does not wait for its own renewals, which maxPendingRenewals limits.
 func (q *renewalQueue) proposeReady() {
 	for len(q.waiting) > 0 {
 		s, now := q.waiting[0], time.Now()
-		if q.proposedCount-s.proposedCount >= renewalWindow<<min(now.Sub(s.readyAt)/s.allowedDelay, maxWindowDoublings) {
+		if q.proposedCount-s.proposedCount >= q.computeWindow(s, now) {
 			return
 		}
 		heap.Pop(&q.waiting)
@@ -272,7 +285,7 @@ func (r *renewal) resume(results []state.Result, err error) {
 func (q *renewalQueue) removeProposed(r *renewal) {
 	q.proposedCount--
 	r.stream.proposedCount--
-	delete(q.hedges.proposed, r.sequence)
+	q.hedges.removeProposed(r)
 }
 
 // finishRenewal takes the result of apply for r.
