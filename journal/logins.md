@@ -51,3 +51,32 @@ Seven unselected VMs at 1x, with TLS and four machines for the services. All sta
 | 523c7d4 | 16.5 s | 0 | 0 | p99 1.0 s over 5 s, and 1.3 s in the worst second |
 
 In the last run, 155 of the load's 13 million requests timed out, and some restarts still raised the probe's p99 over 5 s to 0.3-0.8 s.
+
+## A member that returns without the key
+
+One of two members restarted gracefully, and its 600 clients, all of one user, lost 593 leases of 15 s behind 26 s of hashes.
+`BenchmarkLoginsAfterRestart` reproduces that on release 0.3 if the new process has no peer link. With a link, the key arrived before the clients did, and no login took a hash.
+By the code, a late key has the same effect as none: the first eight mismatches suspend all tags of the user, and no queued login looked at its tag again.
+
+| Option | Result |
+|---|---|
+| One hash for all waiting logins with the same user and password | Rejected on paper: a caller could queue thousands of guesses, and the next real login would test them all. |
+| A cache of verified passwords for every caller | Rejected on paper: callers without a token could guess without a hash, or suspend the cache for a user at will. |
+| Hold a new member's readiness until it has the key | Rejected on paper: peers are only a shortcut, and it does nothing without a link. |
+| **Check the tag again in the login's turn, and end suspensions when the key changes** | Chosen. A mismatch under another key tested no password. It helps any number of users once the key arrives. |
+| **After a hash has matched for a token holder, check the user's other token holders against the tag that was issued** | Chosen. It needs no peer. |
+
+Both go through the existing limit: each mismatch suspends the caller's tag, and each hash that matches resumes one. The kept tag covers the credential revision,
+and the caller's token must have the current one, so a change or deletion ends it. It is part of a token that the member would cache anyway, and is deleted after 2 minutes.
+One thing is new: a token that was forged with a copy of the bucket gets the guesses of a stolen one, eight and then one for each hash that matches. That copy already has the hashes.
+
+| All processes on four cores of a shared Xeon | Hashes | Closed keep-alive channels of 600 |
+|---|---|---|
+| 0.3, one user, linked | 0 | 0 |
+| 0.3, one user, unlinked | 1,200 | 523 |
+| Now, one user, unlinked | 10 | 0 |
+| Now, 600 users, linked | 0 | 1, in a run whose start took 4 s instead of 1 s; the cause was not traced |
+| Now, 600 users, unlinked | 600 | 504 |
+
+Each figure is one run. The last row is a limit: each password must be checked once, and two cores need over 10 s for that.
+No lease had expired a minute after the restart in any run, but `clientv3` no longer renews one whose channel it has closed.
