@@ -63,6 +63,9 @@ func (c *clockReader) readClocks() *command.ClockReading {
 // attachReading gives proposal a reading if one is due. Each command carries it until one has been applied, because any may be lost.
 func (c *clockReader) attachReading(proposal *command.Command) {
 	if !c.machine.AcceptsClockReadings() {
+		if proposal.Settings != nil && proposal.Settings.FeatureVersion >= command.FeatureAgeClock {
+			proposal.Annotations.HostDate = c.readClocks().HostDate
+		}
 		return
 	}
 	applied := c.applied.Load()

@@ -97,9 +97,21 @@ func TestRaiseWaitsForCorrectionOfUntrackedJump(t *testing.T) {
 	h.updateSettings(func(s *command.Settings) { s.FeatureVersion = command.FeatureStrictApply })
 	raise := command.Command{Settings: new(command.DefaultSettings())}
 	require.Equal(t, errCorrectionPending, h.applyCommand(raise).Err)
+	h.storeError, raise.Annotations.HostDate = year, h.now
+	require.Equal(t, errCorrectionPending, h.applyCommand(raise).Err, "the store's date is still ahead")
+	h.storeError = 0
 	h.correctTime()
 	h.requireApplied(raise)
 	h.advanceTime(RequestWindow)
+	assert.NoError(t, h.putWithIDAt(h.now))
+}
+
+func TestRaiseDuringDateJumpRefusesNoIDAfterIt(t *testing.T) {
+	h := newHarnessAtVersion(t, command.FeatureStrictApply)
+	h.advanceTime(time.Second)
+	h.stepStoreDate(year)
+	h.requireApplied(command.Command{Settings: new(command.DefaultSettings())})
+	h.stepStoreDate(0)
 	assert.NoError(t, h.putWithIDAt(h.now))
 }
 

@@ -373,7 +373,7 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 		if c.ExpectedSettings != (command.Settings{}) && c.ExpectedSettings != a.settings {
 			return nil, ErrSettingsChanged
 		}
-		if err := a.checkPendingCorrection(c.Settings); err != nil {
+		if err := a.checkPendingCorrection(c); err != nil {
 			return nil, err
 		}
 		if err := a.migrateState(c.Settings); err != nil {

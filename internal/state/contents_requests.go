@@ -121,6 +121,8 @@ func loadRequests(loader metadataLoader, summary Summary, rules rules, start *pr
 	}
 	if !rules.usesAgeClock {
 		restored.untrackedEnd = start.requestFloor // It stands for responseAges.initialFloor.
+	} else if err := loadRecord(loader, []byte{prefixResponseAges}, (&responseAges{initialFloor: start.requestFloor}).encode); err != nil {
+		return err
 	}
 	if !rules.tracksEvictions && !slices.ContainsFunc(restored.evictedSpans, func(span timeSpan) bool { return span.end > start.requestFloor }) {
 		return nil // The record would claim that evictions are tracked.

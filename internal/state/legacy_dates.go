@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/grpc/codes"
@@ -27,14 +28,15 @@ const (
 )
 
 var errCorrectionPending = status.Error(codes.FailedPrecondition,
-	"tailrace: the log's date is ahead of the store's; raise the feature version once the members have corrected it")
+	"tailrace: the log's date is ahead of the store's or this member's clock; correct the clocks, and raise the feature version 10 s later")
 
 // checkPendingCorrection refuses a raise to FeatureAgeClock that would make a wrong date refuse UUIDv7s until that date.
-func (a *applier) checkPendingCorrection(next *command.Settings) error {
+func (a *applier) checkPendingCorrection(c *command.Command) error {
 	tracked := a.calendar
 	tracked.startTracking(a.requestFloor)
-	isRaise := !a.rules.usesAgeClock && newRules(next).usesAgeClock
-	if isRaise && tracked.untrackedEnd-a.entryTimestamp > RequestWindow.Milliseconds()+maxUntrackedLeadMillis {
+	isRaise := !a.rules.usesAgeClock && newRules(c.Settings).usesAgeClock
+	earlierDate := min(a.entryTimestamp, cmp.Or(c.Annotations.HostDate, a.entryTimestamp))
+	if isRaise && tracked.untrackedEnd-earlierDate > RequestWindow.Milliseconds()+maxUntrackedLeadMillis {
 		return errCorrectionPending
 	}
 	return nil

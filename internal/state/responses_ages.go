@@ -24,7 +24,7 @@ type responseAges struct {
 	cohorts []responseCohort
 	// uuidSpans cover those of the remembered UUIDv7s. Other IDs have permanent records, so their eviction refuses nothing.
 	uuidSpans []timeSpan
-	// initialFloor refuses new IDs for the first RequestWindow. In a restored cluster it is the date of the
+	// initialFloor refuses new IDs for the first RequestWindow. It is 0, or the date of the cluster's
 	// restore, because the source may have applied earlier IDs after its backup.
 	initialFloor int64
 	isDirty      bool
@@ -102,7 +102,6 @@ func (a *applier) recordEviction(bucket timeSpan) {
 func (a *applier) startResponseAges() error {
 	a.calendar.startTracking(a.requestFloor)
 	a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)
-	a.responseAges = responseAges{initialFloor: a.requestFloor, isDirty: true}
 	for _, span := range a.responseUsage.refusedSpans {
 		a.retainTimestamp(span.start, false)
 	}

@@ -9,7 +9,7 @@ type Annotations struct {
 	Refusal string
 	// ProxiedCaller, unless 0, separates the anonymous callers of a proxy in the limit on churn.
 	ProxiedCaller uint64
-	// HostDate, unless 0, is the time of the proposer's clock in Unix milliseconds. It accompanies Auth below FeatureAgeClock.
+	// HostDate, unless 0, is the time of the proposer's clock in Unix milliseconds. It accompanies Auth and the raise below FeatureAgeClock.
 	HostDate int64
 }
 

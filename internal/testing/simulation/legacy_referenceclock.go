@@ -20,6 +20,7 @@ type legacyReferenceClock struct {
 	// logTime is timeOffset ahead of the date.
 	logTime, timeOffset int64
 	requestFloor        int64
+	entryTimestamp      int64
 	// After a jump that undoes correctedMillis, eviction lags by evictionLag until log time reaches evictionLagEnd.
 	correctedMillis, evictionLag, evictionLagEnd int64
 	// untrackedEnd is the floor at a raise from feature version 2, which does not track what it evicts.
@@ -38,7 +39,7 @@ func (c *legacyReferenceClock) computeFloor() int64 {
 
 func (c *legacyReferenceClock) advanceTime(timestamp int64) {
 	elapsedMillis := max(timestamp+c.timeOffset-c.logTime, 0)
-	c.logTime += elapsedMillis
+	c.logTime, c.entryTimestamp = c.logTime+elapsedMillis, timestamp
 	if c.correctedMillis != 0 && elapsedMillis >= c.correctedMillis-dateToleranceMillis {
 		c.correctedMillis, c.evictionLag, c.evictionLagEnd = 0, c.evictionLag+elapsedMillis, c.logTime+state.RequestWindow.Milliseconds()
 	} else if c.logTime >= c.evictionLagEnd {

@@ -75,6 +75,5 @@ func (c *referenceClock) isOutsideRequestWindow(requestID string) bool {
 	}
 	timestamp, isUUID := parseTimestamp(requestID)
 	windowMillis := state.RequestWindow.Milliseconds()
-	return isUUID && (c.mayHaveEvicted(timestamp) || timestamp < c.requestFloor ||
-		timestamp < getBucketStart(c.date-windowMillis) || timestamp > c.date+windowMillis)
+	return isUUID && (c.mayHaveEvicted(timestamp) || timestamp < getBucketStart(c.date-windowMillis) || timestamp > c.date+windowMillis)
 }

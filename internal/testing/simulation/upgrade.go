@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -35,6 +36,10 @@ func (w *simulatedCluster) runRaise(ctx context.Context) error {
 // applyRaise restates the compare-and-swap of the settings, of which only the feature version changes in a run.
 func (r *referenceMachine) applyRaise(c *command.Command) {
 	if c.ExpectedSettings.FeatureVersion != r.featureVersion || c.Settings.FeatureVersion == r.featureVersion {
+		return
+	}
+	earlierDate := min(r.entryTimestamp, c.Annotations.HostDate)
+	if c.Settings.FeatureVersion >= command.FeatureAgeClock && r.untrackedEnd-earlierDate > state.RequestWindow.Milliseconds()+maxUntrackedLeadMillis {
 		return
 	}
 	if r.featureVersion < command.FeatureBoundedApply {
