@@ -1,6 +1,6 @@
 # 2.24 A refused write was later reported as processed
 
-Status: fixed from feature version 4; no fix is possible for the rest
+Status: ended in 0.4, because [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. Before: fixed from feature version 4; no fix is possible for the rest
 
 ## Found by
 

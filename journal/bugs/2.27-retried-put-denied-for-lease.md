@@ -1,6 +1,6 @@
 # 2.27 The retry of an applied put was denied for another key of its lease
 
-Status: fixed from feature version 4
+Status: ended in 0.4, because [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. Before: fixed from feature version 4
 
 ## Found by
 

@@ -2,6 +2,8 @@
 
 Status: fixed from feature version 4 for timestamps outside 2025 to 2074, also on a lagging member; an attempt for future timestamps in those years failed; no fix is possible for past ones; an attempt below version 4 failed
 
+Since 0.4, [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. The tests below that did so are deleted.
+
 ## Found by
 
 An independent tester (a model) of the core.

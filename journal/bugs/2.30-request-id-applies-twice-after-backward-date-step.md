@@ -2,6 +2,8 @@
 
 Status: fixed from feature version 5
 
+Since 0.4, [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. The tests below that did so are deleted.
+
 ## Found by
 
 An independent tester (a model) of the fixes of 4.23 and 2.28.

@@ -1,6 +1,6 @@
 # 3.7 A member of 0.1.2 expires renewed leases after refused writes
 
-Status: open; no fix is possible, and an attempt at a part failed
+Status: ended in 0.4, because [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. Before: open; no fix is possible, and an attempt at a part failed
 
 ## Found by
 

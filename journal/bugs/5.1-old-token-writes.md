@@ -1,6 +1,6 @@
 # 5.1 A token still wrote after its key was replaced
 
-Status: fixed from feature version 4; partly fixed below it; an attempt at the rest failed
+Status: ended in 0.4, because [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. Before: fixed from feature version 4; partly fixed below it; an attempt at the rest failed
 
 ## Found by
 

@@ -2,6 +2,8 @@
 
 Status: fixed for changes from feature version 4, unless both clocks are behind; the lockout is fixed from version 5
 
+Since 0.4, [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. The tests below that did so are deleted.
+
 ## Found by
 
 The project had recorded the password change as a limit. An independent tester (a model) of access control found the deletion.

@@ -1,6 +1,6 @@
 # 6.27 A member of 0.1.2 damages the next cluster of its prefix
 
-Status: open; no fix is possible within the bucket's layout
+Status: ended in 0.4, because [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. Before: open; no fix is possible within the bucket's layout
 
 ## Found by
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Since 0.4, [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. The tests below that did so are deleted.
+
 ## Found by
 
 A review (by a model) of the operator's tools.

@@ -30,4 +30,4 @@ A snapshot comes from a member that has just answered a linearizable read, and i
 ## Independent check
 
 An independent tester (a model) of the fix could not restore the last revision before a raise at its own feature version, because the second replay included the raise.
-The settings of that replay now count only if its feature version is the same. Test: `TestRestoreToRevisionBeforeRaiseKeepsItsFeatureVersion`.
+The settings of that replay now count only if its feature version is the same. Test: `TestRestoreToRevisionBeforeRaiseAcceptsItsFeatureVersionAndDefaultsToTheNewest`.

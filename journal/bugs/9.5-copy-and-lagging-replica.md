@@ -2,6 +2,8 @@
 
 Status: open; no fix is possible
 
+Since 0.4, [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. The tests below that did so are deleted.
+
 ## Found by
 
 The project had recorded it, and an independent tester (a model) of recovery reproduced it on real processes.
