@@ -10,7 +10,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestRetriedPutGetsItsResponseAfterAnotherUserHasAttachedAKey(t *testing.T) {
@@ -34,5 +33,5 @@ func TestRetriedPutGetsItsResponseAfterAnotherUserHasAttachedAKey(t *testing.T) 
 		return proto.Equal(first.Response, retry.Response)
 	}
 	assert.True(t, isRetryAnswered(command.FeatureStrictApply))
-	assert.True(knownbug.ExpectFailure(t, "2.27", knownbug.Always), isRetryAnswered(command.FeatureBoundedApply))
+	assert.False(t, isRetryAnswered(command.FeatureBoundedApply), "the frozen rule")
 }

@@ -7,18 +7,17 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 func TestHistoryOfAnEntryThatAnOutageDelayedIsRetained(t *testing.T) {
 	for _, test := range []struct {
 		featureVersion, successorCount uint64
-		expected                       assert.TestingT
+		isRetained                     bool
 	}{
-		{command.FeatureStrictApply, 0, t},
-		{command.FeatureStrictApply, 3, t},
-		{command.FeatureBoundedApply, 3, knownbug.ExpectFailure(t, "4.15", knownbug.Always)},
+		{command.FeatureStrictApply, 0, true},
+		{command.FeatureStrictApply, 3, true},
+		{command.FeatureBoundedApply, 3, false},
 	} {
 		h, overwrite := newHarnessAtVersion(t, test.featureVersion), newPutCommand("key", strings.Repeat("x", 4000), 0)
 		h.updateSettings(func(s *command.Settings) { s.HistoryBytes = 1000 })
@@ -31,7 +30,7 @@ func TestHistoryOfAnEntryThatAnOutageDelayedIsRetained(t *testing.T) {
 			h.restart()
 		}
 		h.advanceTime(2 * retention)
-		assert.LessOrEqual(test.expected, h.store.CompactedRevision(), revision)
+		assert.Equal(t, test.isRetained, h.store.CompactedRevision() <= revision, "%+v", test)
 		h.advanceTime(retention)
 		assert.Greater(t, h.store.CompactedRevision(), revision)
 	}

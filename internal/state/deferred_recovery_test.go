@@ -12,7 +12,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestRetryOfALargeDeletionGetsItsResponseBelowFeatureVersion3(t *testing.T) {
@@ -27,7 +26,7 @@ func TestRetryOfALargeDeletionGetsItsResponseBelowFeatureVersion3(t *testing.T) 
 		require.True(t, proto.Equal(first.Response, retry.Response))
 		assert.Len(t, h.listKeys(), 5)
 		h.compactAll()
-		assert.NoError(knownbug.ExpectFailure(t, "2.8", knownbug.Always), h.applyCommand(c).Err)
+		assert.ErrorContains(t, h.applyCommand(c).Err, "its response is not stored")
 	}
 }
 

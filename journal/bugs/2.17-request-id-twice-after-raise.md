@@ -1,6 +1,6 @@
 # 2.17 A request ID applies twice after a date jump below feature version 3
 
-Status: ended in 0.4, because [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. Before: partly fixed; no fix is possible for the rest
+Status: limited in 0.4 to IDs that an old cluster evicted before its upgrade, because [no member serves below feature version 4](../old-versions.md), or beside release 0.1 or 0.2. Before: partly fixed; no fix is possible for the rest
 
 ## Found by
 
