@@ -20,7 +20,7 @@ func (r *Replica) newExpirer() *lease.Expirer {
 		Barrier: r.Barrier, IsStoreReachable: r.IsStoreReachable, GetRank: r.getRank, GetLogStatus: r.getLeaseLogStatus,
 		CountLiveMembers:   func() int { return len(r.config.Registry.GetLiveMembers()) },
 		HasPreviousRelease: r.hasPreviousRelease,
-		HasLaggingMember:   r.hasLaggingMember, HasLaggingMajority: r.hasLaggingMajority,
+		GetLags:            r.getLags,
 	}, r.machine.SnapshotLeases())
 }
 
@@ -29,7 +29,8 @@ func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 	return lease.LogStatus{
 		Vacancy:   lease.Vacancy{Position: status.VacantPosition, At: status.VacantAt},
 		StoreTime: r.config.Clock.EstimateTime().UnixMilli(), WriteStall: status.GetWriteStall(r.config.Scheduler.Now()),
-		IsPutFailing: status.IsPutFailing,
+		IsPutFailing: status.IsPutFailing, GroupSize: status.GroupSize,
+		IsIsolated: status.GroupSize <= 1 && r.config.Scheduler.Now()-status.ConfirmedAt >= unreachableTimeout,
 	}
 }
 
@@ -37,36 +38,26 @@ func (r *Replica) hasPreviousRelease() bool {
 	return slices.ContainsFunc(r.config.Registry.GetLiveMembers(), func(member registry.Member) bool { return member.FeatureVersion == command.FeatureStrictApply })
 }
 
-// hasLaggingMember uses the cached records, and requests newer ones for the next call.
-func (r *Replica) hasLaggingMember() bool {
+// getLags uses the cached records, and requests newer ones for the next call.
+func (r *Replica) getLags() lease.Lags {
 	r.config.Registry.RequestRefresh()
-	now := r.config.Clock.EstimateTime()
-	return slices.ContainsFunc(r.config.Registry.GetRecords(), func(record registry.Record) bool { return isLagging(record, now) })
+	return summarizeLags(r.config.Registry.GetRecords(), r.config.MemberID, r.log.Status().GroupSize, r.config.Clock.EstimateTime())
 }
 
-// hasLaggingMajority is false while this member hears most others, because those can hedge their renewals through it.
-func (r *Replica) hasLaggingMajority() bool {
-	if 2*r.log.Status().GroupSize > len(r.config.Registry.GetLiveMembers()) {
-		return false
-	}
-	r.config.Registry.RequestRefresh()
-	return isMajorityLagging(r.config.Registry.GetRecords(), r.config.MemberID, r.config.Clock.EstimateTime())
-}
-
-// isMajorityLagging is false if the member ownID lags too, as all do on a slow store.
-func isMajorityLagging(records []registry.Record, ownID uint64, now time.Time) bool {
-	laggingCount, healthyCount := 0, 0
+func summarizeLags(records []registry.Record, ownID uint64, groupSize int, now time.Time) lease.Lags {
+	laggingCount, healthyCount, isOwnLagging := 0, 0, false
 	for _, record := range records {
-		switch {
-		case isLagging(record, now) && record.ID == ownID:
-			return false
-		case isLagging(record, now):
-			laggingCount++
-		case record.IsLive(now) && record.IsReady:
+		if isLagging(record, now) {
+			laggingCount, isOwnLagging = laggingCount+1, isOwnLagging || record.ID == ownID
+		} else if record.IsLive(now) && record.IsReady {
 			healthyCount++
 		}
 	}
-	return laggingCount > healthyCount
+	areMostLagging := laggingCount > healthyCount
+	return lease.Lags{
+		IsAnyLagging: laggingCount > 0, AreMostLagging: areMostLagging,
+		IsMajorityCutOff: areMostLagging && !isOwnLagging && 2*groupSize <= laggingCount+healthyCount,
+	}
 }
 
 func isLagging(record registry.Record, now time.Time) bool {

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -44,6 +46,8 @@ func TestOnlyALaggingMajorityOfOthersDelaysOwnLeases(t *testing.T) {
 				Member: registry.Member{ID: uint64(index + 1)}, Progress: registry.Progress{IsReady: true, IsLagging: mark}, WrittenAt: now.Add(-30 * time.Second),
 			})
 		}
-		assert.Equal(t, test.expected, isMajorityLagging(records, 1, now), name)
+		expected := lease.Lags{IsAnyLagging: slices.Contains(test.marks, true), AreMostLagging: test.expected || test.marks[0], IsMajorityCutOff: test.expected}
+		assert.Equal(t, expected, summarizeLags(records, 1, 1, now), name)
+		assert.False(t, summarizeLags(records, 1, len(records), now).IsMajorityCutOff, name)
 	}
 }

@@ -49,19 +49,21 @@ func TestRestoredLeaseReportsItsTTLAfterLateStart(t *testing.T) {
 	require.NoError(t, err)
 	startedAt := time.Now()
 	// The second member tells the first the age of the lease after each restart.
-	member := testcluster.Start(t, testcluster.Options{MemberCount: 2, InitializedStore: store}).Members[0]
-	requireTTL := func() {
+	members := testcluster.Start(t, testcluster.Options{MemberCount: 2, InitializedStore: store}).Members
+	member := members[0]
+	requireTTL := func(member *testcluster.Member) {
 		response := testassert.RequireOK(member.NewClient().TimeToLive(t.Context(), lease))(t)
 		require.Less(t, response.TTL, response.GrantedTTL)
 		require.InDelta(t, response.GrantedTTL, response.TTL, time.Since(startedAt).Seconds()+4)
 	}
-	requireTTL()
+	requireTTL(members[1]) // It may have started later, and have yet to learn the age.
+	requireTTL(member)
 	member.Stop()
 	member.Restart()
-	requireTTL()
+	requireTTL(member)
 	member.Wipe()
 	member.Restart()
-	requireTTL()
+	requireTTL(member)
 }
 
 func TestRestoreRefusesLowerFeatureVersion(t *testing.T) {

@@ -67,10 +67,9 @@ type Config struct {
 	HasPreviousRelease func() bool
 	// GetLogStatus does not block.
 	GetLogStatus func() LogStatus
-	// HasLaggingMember reports whether any member lags. HasLaggingMajority reports
-	// whether most do, and cannot hedge renewals through this one. Neither blocks.
-	HasLaggingMember, HasLaggingMajority func() bool
-	Periods                              Periods
+	// GetLags does not block, so its result may be from the previous call.
+	GetLags func() Lags
+	Periods Periods
 }
 
 // LogStatus is what an Expirer needs to know of its member's log.
@@ -83,6 +82,10 @@ type LogStatus struct {
 	WriteStall time.Duration
 	// IsPutFailing means that the store does not answer this member's own claims.
 	IsPutFailing bool
+	// GroupSize counts this member and the peers that it hears.
+	GroupSize int
+	// IsIsolated means that neither the store nor any peer is heard, so clients may not reach this member either.
+	IsIsolated bool
 }
 
 // Expirer proposes lease expiries and ticks of the lease clock.
@@ -107,7 +110,7 @@ func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
 		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, query: ageQuery{isDue: true}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
 		timers: timerSet{
 			serving: servingClock{servedAt: config.Scheduler.Now()}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime,
-			failover: failoverRules{periods: periods, presentAt: unknownTime, lagEnds: [classCount]time.Duration{unknownTime, unknownTime}},
+			failover: failoverRules{periods: periods, presentAt: unknownTime, majorityLaggedAt: unknownTime, lagEnds: [classCount]time.Duration{unknownTime, unknownTime}},
 		},
 	}
 	e.timers.update(leases, &e.bounds)
@@ -117,7 +120,7 @@ func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
 // advance brings the timers up to the scheduler time now. The caller holds the mutex.
 func (e *Expirer) advance(now time.Duration) {
 	s := &e.timers
-	if s.serving.advance(now); !s.serving.refusesRenewals && s.failover.observePresence(now, s.serving.now) {
+	if s.serving.advance(now); !s.serving.refusesRenewals && !e.config.GetLogStatus().IsIsolated && s.failover.observePresence(now, s.serving.now) {
 		s.failover.refusedThrough, e.query.isDue = s.position, true
 	}
 }
@@ -217,7 +220,7 @@ func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	e.bounds.observeVacancy(e.config.GetLogStatus().Vacancy, e.timers.position)
 	e.timers.serving.confirm(e.bounds.reached.At)
 	e.timers.rewindOverdueTimers()
-	e.checkLags()
+	e.checkLags(e.config.GetLogStatus())
 	// The probes for another member's lease also show that member that it is bypassed.
 	isNearDeadline := e.timers.findExpired([classCount]time.Duration{classOwn: -probeWindow, classFailover: never}) != nil ||
 		e.timers.findEarliestEnd(classFailover) <= e.timers.serving.now+probeWindow-expiryMargin

@@ -41,8 +41,9 @@ type cluster struct {
 	readsTail bool
 	// dateOffset is the error of the store's time.
 	dateOffset time.Duration
-	// hasLaggingMember and hasLaggingMajority are the results of the functions in Config.
-	hasLaggingMember, hasLaggingMajority bool
+	// isolatesMembers makes an outage cut the peer links too.
+	isolatesMembers bool
+	lags            Lags
 	// proposalCounts leaves out the probes and messages.
 	proposalCounts map[command.Kind]int
 }
@@ -131,7 +132,7 @@ func (c *cluster) replaceMember(rank int) {
 		GetRank: func() int { return rank }, CountLiveMembers: func() int { return len(c.members) },
 		GetLogStatus:       func() LogStatus { return c.getLogStatus(m.process) },
 		HasPreviousRelease: func() bool { return c.members[0].isPreviousRelease },
-		HasLaggingMember:   func() bool { return c.hasLaggingMember }, HasLaggingMajority: func() bool { return c.hasLaggingMajority },
+		GetLags:            func() Lags { return c.lags },
 	}, c.machine.SnapshotLeases())
 	m.process.Go(func() { _ = m.Run(c.ctx) })
 	m.process.Go(func() {
@@ -148,7 +149,7 @@ func (c *cluster) getStoreTime() int64 {
 
 // getLogStatus returns the time of a vacancy on the clock of process, whose origin is random.
 func (c *cluster) getLogStatus(process *simscheduler.Process) LogStatus {
-	status := LogStatus{StoreTime: c.getStoreTime()}
+	status := LogStatus{StoreTime: c.getStoreTime(), IsIsolated: c.isolatesMembers && c.sim.Now() >= c.outageStart+detectionDelay && c.sim.Now() < c.outageEnd}
 	if readAt := c.sim.Now().Truncate(time.Second); c.readsTail && (readAt <= c.outageStart || readAt >= c.outageEnd) {
 		status.Vacancy = Vacancy{Position: c.machine.Position() + 1, At: process.Now() - (c.sim.Now() - readAt)}
 	}

@@ -89,8 +89,11 @@ type failoverRules struct {
 	presentAt time.Duration
 	// reconnectedAt is the serving time by which the clients' reconnect backoffs to this member have ended.
 	reconnectedAt time.Duration
-	// Each class waits for lagging members until its lagEnds, and next checks for them at nextLagChecks. Both are serving times.
-	lagEnds, nextLagChecks [classCount]time.Duration
+	// majorityLaggedAt is the last serving time at which most members lagged.
+	majorityLaggedAt time.Duration
+	// Each class waits for lagging members until its lagEnds. These and nextLagCheckAt are serving times.
+	lagEnds        [classCount]time.Duration
+	nextLagCheckAt time.Duration
 }
 
 // needsFailover reports whether the client of an own renewal may have left this member.
@@ -98,14 +101,14 @@ func (r *failoverRules) needsFailover(t *timer) bool {
 	return t.hasOpenRenewal || t.RenewedPosition <= r.refusedThrough || t.stream != nil && t.stream.isEvicted.Load()
 }
 
-// observePresence reports whether an absence has ended: the time before the start, a pause, or a time out of
-// service. A reconnect backoff lasts at most about as long as the absence, which for a start only a date could bound.
+// observePresence reports whether an absence has ended: the time before the start, a pause, an isolation or a time out of service.
+// The backoffs of gRPC and TCP last at most about as long as the absence, which for a start only a date could bound.
 func (r *failoverRules) observePresence(now, servingTime time.Duration) (hasReturned bool) {
 	absence := now - r.presentAt
 	if r.presentAt = now; absence < minAbsence {
 		return false
 	}
-	r.reconnectedAt = max(r.reconnectedAt, servingTime+min(absence, r.periods.Reconnect))
+	r.reconnectedAt = max(r.reconnectedAt, servingTime+min(absence+r.periods.Failover, r.periods.Reconnect))
 	return true
 }
 
@@ -117,28 +120,49 @@ func (r *failoverRules) addPeriods(class timerClass, end time.Duration) time.Dur
 	return max(end+r.periods.Failover, min(r.reconnectedAt, end+r.periods.Reconnect))
 }
 
-// computeExtendedEnd is addPeriods with the delay for lagging members.
+// computeExtendedEnd is addPeriods with the delays for lagging members. While most members lag, a client
+// that fails over probably finds none that commits. That is an outage, so the delays count from its end.
 func (r *failoverRules) computeExtendedEnd(t *timer, servingTime time.Duration) time.Duration {
-	extended := r.addPeriods(t.class, t.end)
+	end, extended := t.end, r.addPeriods(t.class, t.end)
+	if t.class == classFailover {
+		end = max(end, r.majorityLaggedAt)
+		extended = max(extended, end+r.periods.Failover)
+	}
 	if servingTime < r.lagEnds[t.class] {
-		return max(extended, t.end+maxLagDelay)
+		return max(extended, end+maxLagDelay)
 	}
 	return extended
+}
+
+// Lags is what the members' records say about their lags.
+type Lags struct {
+	IsAnyLagging, AreMostLagging bool
+	// IsMajorityCutOff means that this member keeps up, and the lagging majority cannot hedge renewals through it.
+	IsMajorityCutOff bool
 }
 
 // checkLags looks for lagging members while a lease is about to expire. The caller holds the mutex.
 //
 // Any lagging member delays classFailover: the log names the proposer of a renewal, but not a member that
 // forwarded it, nor one to which the client has moved. A client that leaves this member probably reaches a lagging majority.
-func (e *Expirer) checkLags() {
+func (e *Expirer) checkLags(status LogStatus) {
 	r, now := &e.timers.failover, e.timers.serving.now
-	for class, isLagging := range [classCount]func() bool{classOwn: e.config.HasLaggingMajority, classFailover: e.config.HasLaggingMember} {
-		end := e.timers.findEarliestEnd(timerClass(class))
-		if now < r.nextLagChecks[class] || end > now+probeWindow || r.addPeriods(timerClass(class), end) > now+lagCheckWindow {
-			continue
-		}
-		if r.nextLagChecks[class] = now + lagCheckInterval; isLagging() {
-			r.lagEnds[class] = now + maxGracePeriod
-		}
+	isNearExpiry := func(class timerClass) bool {
+		end := e.timers.findEarliestEnd(class)
+		return end <= now+probeWindow && r.addPeriods(class, end) <= now+lagCheckWindow
+	}
+	needsCheck := isNearExpiry(classFailover) || isNearExpiry(classOwn) && 2*status.GroupSize <= e.config.CountLiveMembers()
+	if now < r.nextLagCheckAt || !needsCheck {
+		return
+	}
+	lags := e.config.GetLags()
+	if r.nextLagCheckAt = now + lagCheckInterval; lags.IsAnyLagging {
+		r.lagEnds[classFailover] = now + maxGracePeriod
+	}
+	if lags.AreMostLagging {
+		r.majorityLaggedAt = now
+	}
+	if lags.IsMajorityCutOff {
+		r.lagEnds[classOwn] = now + maxGracePeriod
 	}
 }

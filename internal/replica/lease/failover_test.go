@@ -141,7 +141,7 @@ func TestLagDelaysExpiryWithinABound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runEstablishedCluster(t, 3, func(c *cluster, renewer *member) {
-				if c.hasLaggingMember, c.hasLaggingMajority = true, test.hasLaggingMajority; test.isRenewerPaused {
+				if c.lags.IsAnyLagging, c.lags.IsMajorityCutOff = true, test.hasLaggingMajority; test.isRenewerPaused {
 					renewer.process.Pause()
 				}
 				c.requireExpiryAfter(shortTTL + test.expectedDelay)
@@ -153,9 +153,9 @@ func TestLagDelaysExpiryWithinABound(t *testing.T) {
 func TestGracePeriodFollowsALag(t *testing.T) {
 	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
 		renewer.process.Pause()
-		c.hasLaggingMember = true
+		c.lags.IsAnyLagging = true
 		c.sleep(40 * time.Second)
-		c.hasLaggingMember = false
+		c.lags.IsAnyLagging = false
 		c.requireExpiryBetween(maxGracePeriod-2*lagCheckInterval, maxGracePeriod+expiryMargin)
 	})
 }
@@ -164,7 +164,7 @@ func TestRepeatedLagsDelayExpiryOnce(t *testing.T) {
 	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
 		renewer.process.Pause()
 		for range 15 {
-			c.hasLaggingMember = !c.hasLaggingMember
+			c.lags.IsAnyLagging = !c.lags.IsAnyLagging
 			c.sleep(maxLagDelay / 15)
 		}
 		c.requireExpiryAfter(shortTTL)
@@ -175,8 +175,27 @@ func TestLateLagMarkDelaysExpiry(t *testing.T) {
 	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
 		renewer.process.Pause()
 		c.sleep(shortTTL + DefaultFailoverPeriod - lagCheckInterval)
-		c.hasLaggingMember = true
+		c.lags.IsAnyLagging = true
 		c.sleep(30 * time.Second)
 		require.EqualValues(t, 1, c.machine.LeaseCount())
+	})
+}
+
+func TestLagOfMostMembersDoesNotCountTowardTheFailoverPeriod(t *testing.T) {
+	for isAnyLagging, expectedDelay := range map[bool]time.Duration{false: DefaultFailoverPeriod, true: maxLagDelay} {
+		runEstablishedCluster(t, 3, func(c *cluster, renewer *member) {
+			renewer.process.Pause()
+			c.lags = Lags{IsAnyLagging: true, AreMostLagging: true}
+			c.sleep(5 * time.Minute)
+			c.lags = Lags{IsAnyLagging: isAnyLagging}
+			c.requireExpiryBetween(expectedDelay-lagCheckInterval, expectedDelay+time.Second)
+		})
+	}
+}
+
+func TestLagOfAllMembersDelaysNoAnsweredRenewal(t *testing.T) {
+	runEstablishedCluster(t, 3, func(c *cluster, _ *member) {
+		c.lags = Lags{IsAnyLagging: true, AreMostLagging: true}
+		c.requireExpiryAfter(shortTTL)
 	})
 }

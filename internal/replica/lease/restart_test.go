@@ -83,8 +83,19 @@ func TestReconnectPeriodFollowsAnAbsence(t *testing.T) {
 				setAbsent(renewer, true)
 				c.sleep(absence)
 				setAbsent(renewer, false)
-				c.requireExpiryBetween(absence, absence+1500*time.Millisecond)
+				c.requireExpiryBetween(absence+DefaultFailoverPeriod, absence+DefaultFailoverPeriod+1500*time.Millisecond)
 			})
+		})
+	}
+}
+
+func TestReconnectPeriodFollowsAnOutageOfTheWholeNetwork(t *testing.T) {
+	for _, outage := range []time.Duration{30 * time.Second, 10 * time.Minute} {
+		runEstablishedCluster(t, 3, func(c *cluster, _ *member) {
+			c.sleep(time.Second)
+			c.isolatesMembers, c.outageStart, c.outageEnd = true, c.sim.Now(), c.sim.Now()+outage
+			expected := outage + min(outage+DefaultFailoverPeriod, DefaultReconnectPeriod)
+			c.requireExpiryBetween(expected-detectionDelay, expected+1500*time.Millisecond)
 		})
 	}
 }

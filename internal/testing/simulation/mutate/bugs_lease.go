@@ -24,7 +24,7 @@ var leaseBugs = []bug{
 	{"halve-failover-period", "lease safety", []substitution{{"replica/lease/failover.go",
 		"end+r.periods.Failover,", "end+r.periods.Failover/2,"}}},
 	{"skip-reconnect-period", "lease safety", []substitution{{"replica/lease/failover.go",
-		"servingTime+min(absence, r.periods.Reconnect)", "servingTime"}}},
+		"servingTime+min(absence+r.periods.Failover, r.periods.Reconnect)", "servingTime"}}},
 	{"leave-expiry-to-the-renewer", "progress", []substitution{{"replica/lease/timers.go",
 		"len(*queue) == 0 || delays[class] == never", "len(*queue) == 0 || delays[class] == never || class == classFailover"}}},
 	{"ignore-logged-ages", "lease safety", []substitution{{"replica/lease/agequery.go",
