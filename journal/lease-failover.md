@@ -35,7 +35,7 @@ The rejected options were reasoned about, and not run.
 | Wait a minute while the renewer lags | The log names neither the member that forwarded a renewal nor the one to which the client went next. Records do not name a log incarnation either. | Any mark delays the leases that are in a failover period. Leases with a healthy renewer are not delayed, so a slow store alone delays nothing. |
 | The renewer never waits for a lag | A lease that is granted on the only healthy member, and renewed through the others, survived in 0.3. | It still waits for an unlinked lagging majority. |
 | A new member expires nothing for 144 s | Members that restart more often never expire a lease. | The period also ends that long after the TTL, on the lease clock. Members tick each second while a lease is overdue. It is 150 s, to leave time for the renewal. |
-| The period follows a start | A pause or a time out of service also causes backoffs. | Any absence of 10 s gives a period of its own length, by the monotonic clock. |
+| The period follows a start | A pause or a time out of service also causes backoffs. | Any absence of 10 s gives a period of its own length and the failover period, by the monotonic clock. |
 
 The ticks for overdue leases have a side effect: they run while only the renewer is interrupted. A renewer that adopted them would have no grace period left on its return, so own renewals ignore the lease clock.
 
@@ -96,3 +96,12 @@ The stall timer and the failover period were not run separately.
 Of 10,800 fresh simulation seeds, none expired a lease early, and two exceeded the simulation's bound. Both were interruptions, which the manual excludes and the simulation did not.
 In seed 92001097 the renewer's writes stalled for 1.7 s after a fault; earlier, the first member to recover had expired the lease. In seed 93004857, seven unlinked members with 30 PUTs a second stalled each other.
 The checks now exclude the stalls that the log reports. Seed 658 found a fault that the date had hidden: one distant vacancy displaced all nearer ones, so a member reported 0 for new leases.
+
+## Independent check
+
+An independent tester (a model) found two more losses on member processes.
+
+| Loss | Cause | Fix |
+|---|---|---|
+| A fourth run of the bursts, at a load average of 150, lost 80 of 140 leases from second 138 | The collapse never ends, and some clients get no renewal through. The three runs above had only ended before the minute of serving time. | The failover period counts from the last time at which most members were marked. That delay has no bound, but a renewer still expires its answered leases at their TTL. |
+| All members lost their whole network for 30, 55 or 130 s. 10, 4 and 4 of 23 leases of 5 s expired 25 s after its return. | The clients were in backoffs of TCP and gRPC, and an outage of the store was no absence. | Hearing neither the store nor a peer is an absence. |
