@@ -45,6 +45,8 @@ A record is evicted once it is 10 minutes old on the age clock and outside the d
 - **The floor waits for the lowest young timestamp.** Extrapolating each record's date would free space sooner, but a date 9 minutes ahead would then evict after 1. The cost: a client whose clock is 10 minutes behind keeps all responses for 20.
 - **Backups** needed no new format. Their floor was the log's date, and is now only the bound of the untracked IDs; spans cover the rest. Release 0.3 reads them.
 - **A restore's own date** still refuses earlier IDs, because the source may have applied them after the backup. As a permanent span, one wrong date would refuse IDs for a year, so it lasts 10 minutes of age.
+- **An independent tester (a model)** found that a raise kept the floor of a wrong date, and that its check ignored the host's clock. It also read that a released span of refusals left nothing behind,
+  and that Lock made UUIDv7s from a date that was ahead. Lock now uses a permanent ID in that case, at 64 bytes for each call.
 - **Log time** needs an upper bound on time, which monotonic ticks cannot give, so it stays on dates. Following every decrease would add the members' jitter 50 times a second.
   It resumes after 30 s of entries that are all over a minute behind, which replaces `TimeCorrection`. A first version then added those 30 s at once, which timed out the writes in flight.
 

@@ -54,6 +54,19 @@ func TestLockWorksAtAnyDate(t *testing.T) {
 	}
 }
 
+func TestLockAtDateThatIsAheadRefusesNoLaterRequestID(t *testing.T) {
+	const lead = 8 * time.Hour
+	f := startFixture(t)
+	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, 100_000)))(t)
+	f.backend.dateOffset.Store(int64(lead))
+	require.NoError(t, <-lockFixture{fixture: f, locks: concurrencypb.NewLockClient(f.dial())}.startLock(t.Context(), 1))
+	put := newPutCommand("key", "")
+	put.RequestID = newRequestID(f.backend.machine.Date())
+	f.advanceTime(time.Hour)
+	f.backend.dateOffset.Store(int64(lead))
+	require.NoError(t, testassert.RequireOK(f.backend.applyCommands(put))(t).Err)
+}
+
 func TestKeyGoesAfterManyCallsFailOutOfOrder(t *testing.T) {
 	f := startWithdrawalFixture(t)
 	member := f.newMember(f.backend)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"pgregory.net/rapid"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
@@ -166,6 +168,22 @@ func TestTextIDsOfAWrongDateRefuseNoUUIDAtThatDate(t *testing.T) {
 	h.stepStoreDate(0)
 	h.advanceTime(dateJump - time.Hour)
 	assert.NoError(t, h.putWithIDAt(wrongDate))
+}
+
+func TestRefusalWithoutRecordOutlastsItsSpan(t *testing.T) {
+	h := newStrictHarness(t, 100_000, nil)
+	h.updateSpaceAlarm(pb.AlarmRequest_ACTIVATE)
+	for len(h.applier.responseUsage.refusedSpans) == 0 {
+		h.now += 1000
+		require.Equal(t, rpctypes.ErrGRPCNoSpace, h.putWithIDAt(h.now))
+		require.Less(t, h.now, int64(startTime+100_000))
+	}
+	refusedTime := h.now
+	h.updateSpaceAlarm(pb.AlarmRequest_DEACTIVATE)
+	h.advanceTime(time.Hour)
+	require.Empty(t, h.applier.responseUsage.refusedSpans)
+	h.stepStoreDate(-time.Hour)
+	assert.Equal(t, ErrRequestIDTooOld, h.putWithIDAt(refusedTime))
 }
 
 func TestManySpansOfAWrongDateLeaveThePresentOpen(t *testing.T) {

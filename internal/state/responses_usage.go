@@ -102,7 +102,12 @@ func (a *applier) releaseEvictedResponses() {
 		a.responseBytes = usage.sumBytes()
 	}
 	refused := slices.DeleteFunc(usage.refusedSpans, func(span timeSpan) bool {
-		return span.end <= a.requestFloor || span.start > a.getDate()+maxRefusedLeadMillis && span.end > a.responseAges.getYoungSpan().end
+		isReleased := span.end <= a.requestFloor || span.start > a.getDate()+maxRefusedLeadMillis && span.end > a.responseAges.getYoungSpan().end
+		if isReleased && a.hasAgeClock() { // The date may move back, and must not admit these IDs then.
+			a.calendar.evictedSpans = addSpan(a.calendar.evictedSpans, span, a.getDate())
+			a.writeHashedRecord([]byte{prefixCalendar}, a.calendar.encode)
+		}
+		return isReleased
 	})
 	if len(refused) != len(usage.refusedSpans) {
 		usage.refusedSpans, usage.isDirty = refused, true

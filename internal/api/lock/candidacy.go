@@ -96,19 +96,22 @@ func (c *Candidacy) withdrawUnknownPuts(ids []string) {
 	}
 }
 
-// proposePutWithNewID lets no wrong clock or date fail the call. If apply refuses the timestamp of
-// the member's clock, it tries the log's date, which that entry has updated, and then no ID.
+// proposePutWithNewID lets no wrong clock or date fail the call. Each refusal has no effect.
+//
+// It never uses a date of the log that is ahead of the member's clock: the eviction of that ID would refuse
+// every client's UUIDv7s once the real date gets there. An ID without a timestamp stays in the state instead.
 func (c *Candidacy) proposePutWithNewID(ctx context.Context) error {
-	timestamp := time.Now().UnixMilli()
-	for range 2 {
-		c.put.RequestID = newRequestID(timestamp)
-		if err := c.proposePut(ctx); !errors.Is(err, state.ErrRequestIDTooOld) && !errors.Is(err, state.ErrRequestIDInFuture) {
-			return err
-		}
-		timestamp = c.service.config.State.Date()
+	c.put.RequestID = newRequestID(time.Now().UnixMilli())
+	err := c.proposePut(ctx)
+	if errors.Is(err, state.ErrRequestIDInFuture) {
+		c.put.RequestID = newRequestID(min(c.service.config.State.Date(), time.Now().UnixMilli()))
+		err = c.proposePut(ctx)
 	}
-	c.put.RequestID = ""
-	return c.proposePut(ctx)
+	if errors.Is(err, state.ErrRequestIDTooOld) || errors.Is(err, state.ErrRequestIDInFuture) {
+		c.put.RequestID = uuid.NewString()
+		err = c.proposePut(ctx)
+	}
+	return err
 }
 
 func (c *Candidacy) proposePut(ctx context.Context) error {
