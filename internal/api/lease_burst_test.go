@@ -54,6 +54,24 @@ func TestOnlySuccessfulHedgesAdmitFurtherOnes(t *testing.T) {
 	})
 }
 
+func TestHedgesCountAsAnsweredIfEveryPeerLagsToo(t *testing.T) {
+	lagging, peer, _ := startLaggingPair(t)
+	peer.lag.Store(lagging.lag.Load())
+	queue := lagging.server.renewals
+	sendRenewals(t.Context(), t, lagging.dial(), 1)
+	waitUntil(t, func() bool {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		return queue.hedges.haveAllDeclined([]uint64{linkedPeerID}) && queue.hedges.areUnanswered.Load() // The silent peer may keep up.
+	})
+	var decline wire.Writer
+	wire.WriteList(&decline, nil, writeHedgeResult)
+	queue.receiveHedgeResults(linkedPeerID, decline)
+	queue.receiveHedgeResults(silentPeerID, decline)
+	queue.detectUnansweredHedges()
+	require.False(t, queue.hedges.areUnanswered.Load())
+}
+
 func TestWindowGrowsForASlowStoreButNotBehindApply(t *testing.T) {
 	peers, now := &peerFixture{}, time.Now()
 	queue, overdue := &renewalQueue{server: &Server{peers: peers}}, &renewalStream{readyAt: now.Add(-time.Minute), allowedDelay: maxRenewalDelay}

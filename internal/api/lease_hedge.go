@@ -55,7 +55,9 @@ type renewalHedges struct {
 	// preferredPeerID is the last peer that answered.
 	preferredPeerID uint64
 	answeredAt      time.Time
-	servedCount     atomic.Int64
+	// declinedAt has, by peer ID, the time of the last empty answer, which says that the peer lags too.
+	declinedAt  map[uint64]time.Time
+	servedCount atomic.Int64
 	// areUnanswered is the last result of detectUnansweredHedges.
 	areUnanswered atomic.Bool
 }
@@ -126,16 +128,21 @@ func (q *renewalQueue) sendHedges() {
 // detectUnansweredHedges looks for a renewal that has outlasted a round of hedges in which no peer answered any, as
 // peers of release 0.2 never do. The timeout of that renewal ends the condition, so that new streams try the peers again.
 func (q *renewalQueue) detectUnansweredHedges() {
-	peerCount := len(q.server.peers.ListPeerIDs())
+	peerIDs := q.server.peers.ListPeerIDs()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, r := range q.hedges.hedged {
-		if r.hedgeCount > peerCount && q.hedges.answeredAt.Before(r.proposedAt) {
-			q.hedges.areUnanswered.Store(true)
+		if r.hedgeCount > len(peerIDs) && q.hedges.answeredAt.Before(r.proposedAt) {
+			q.hedges.areUnanswered.Store(!q.hedges.haveAllDeclined(peerIDs))
 			return
 		}
 	}
 	q.hedges.areUnanswered.Store(false)
+}
+
+// haveAllDeclined reports a lag that all members share. Ending the streams would then only discard their renewals.
+func (h *renewalHedges) haveAllDeclined(peerIDs []uint64) bool {
+	return len(peerIDs) > 0 && !slices.ContainsFunc(peerIDs, func(peerID uint64) bool { return time.Since(h.declinedAt[peerID]) > hedgeLifetime })
 }
 
 // takeHedges tries the peers in turn, and doubles the delay after each round.
@@ -173,7 +180,11 @@ func (q *renewalQueue) takeHedges(peerIDs []uint64) (requestsByPeerID map[uint64
 func (q *renewalQueue) receiveHedgeRequests(peerID uint64, payload []byte) {
 	r, backend := wire.NewReader(payload), q.server.backend
 	peerLag, sentAt := time.Duration(r.ReadInt()), r.ReadInt()
-	if 2*q.server.peers.GetLag() > peerLag || !backend.IsStoreReachable() || backend.Leases().GetLogStatus().StoreTime-sentAt > hedgeLifetime.Milliseconds() {
+	if 2*q.server.peers.GetLag() > peerLag {
+		q.sendHedgeResults(peerID, nil)
+		return
+	}
+	if !backend.IsStoreReachable() || backend.Leases().GetLogStatus().StoreTime-sentAt > hedgeLifetime.Milliseconds() {
 		return
 	}
 	requests := wire.ReadList(r, func() hedgeRequest {
@@ -194,10 +205,16 @@ func (q *renewalQueue) receiveHedgeRequests(peerID uint64, payload []byte) {
 	}
 	go func() {
 		defer q.hedges.servedCount.Add(-count)
-		w := wire.Writer(newPeerMessage(topicHedgeResults))
-		wire.WriteList(&w, q.proposeHedges(requests), writeHedgeResult)
-		q.server.peers.SendToPeer(peerID, w)
+		if results := q.proposeHedges(requests); len(results) > 0 {
+			q.sendHedgeResults(peerID, results)
+		}
 	}()
+}
+
+func (q *renewalQueue) sendHedgeResults(peerID uint64, results []hedgeResult) {
+	w := wire.Writer(newPeerMessage(topicHedgeResults))
+	wire.WriteList(&w, results, writeHedgeResult)
+	q.server.peers.SendToPeer(peerID, w)
 }
 
 func writeHedgeResult(w *wire.Writer, result hedgeResult) {
@@ -241,6 +258,12 @@ func (q *renewalQueue) receiveHedgeResults(peerID uint64, payload []byte) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if len(results) == 0 {
+		if q.hedges.declinedAt == nil {
+			q.hedges.declinedAt = map[uint64]time.Time{}
+		}
+		q.hedges.declinedAt[peerID] = time.Now()
+	}
 	for _, result := range results {
 		if hedged := q.hedges.proposed[result.sequence]; hedged != nil {
 			q.hedges.preferredPeerID, q.hedges.answeredAt = peerID, time.Now()
