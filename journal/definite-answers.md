@@ -18,6 +18,9 @@ So two more cases than the known ones are provisional: a deletion that is refuse
 | Change the error in apply | The IDs that members generate for the puts of Lock have no other attempt, and their stock callers need NOSPACE. |
 | **`Unavailable` with a fixed prefix and the cause, for callers that sent an ID** | Chosen. The Go client takes it as the refusal of one attempt. Under its own ID it knows all attempts, and returns the cause if each was refused. |
 
+An independent tester (a model) found a case that this first missed. A Lock whose key crosses a quota creates the key, and is then refused its own put. That refusal is recorded under the attempt's ID alone,
+so the call's ID acquired the lock later. It is provisional now. `TestRepeatedLockWithoutSpaceReportsTheOutcomeOfItsLastKey` had demanded the wrong answer.
+
 The Go client and the proxy of release 0.3 retry such a refusal, and end with a timeout, which is true.
 
 Refusals for overload, for access and for a timestamp too far ahead still speak for one attempt. Clients need their codes to back off or to log in again,

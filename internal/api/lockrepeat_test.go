@@ -73,7 +73,7 @@ func repeatReleasedLockWithoutSpace(t *testing.T, f lockFixture, hasAbandonedKey
 		require.Error(t, <-attempt)
 		waitUntil(t, func() bool { return f.countKeys("lock/2") == 0 })
 		setAlarm(pb.AlarmRequest_ACTIVATE)
-		require.ErrorIs(t, <-f.startLock(ctx, 2), rpctypes.ErrGRPCNoSpace)
+		require.ErrorIs(t, <-f.startLock(ctx, 2), newProvisionalRefusal(rpctypes.ErrGRPCNoSpace), "the next attempt succeeds")
 		setAlarm(pb.AlarmRequest_DEACTIVATE)
 	}
 	f.unlockKey("lock/1")

@@ -39,6 +39,8 @@ func (s lockServer) ProposeWithoutToken(ctx context.Context, proposal command.Co
 
 func (lockServer) IsProvisionalRefusal(err error) bool { return isProvisionalRefusal(err) }
 
+func (lockServer) NewProvisionalRefusal(cause error) error { return newProvisionalRefusal(cause) }
+
 func (s lockServer) PassBarrier(ctx context.Context) error {
 	_, err := s.prepareRead(ctx, false)
 	return err

@@ -17,9 +17,16 @@ const provisionalRefusalPrefix = "tailrace: another attempt under this request I
 // An ID that this member has generated has no other attempt (journal/definite-answers.md).
 func convertProvisionalRefusal(ctx context.Context, result state.Result) state.Result {
 	if result.IsProvisional && getMetadata(ctx, requestIDKey) != "" {
-		result.Err = status.Error(codes.Unavailable, provisionalRefusalPrefix+status.Convert(result.Err).Message())
+		result.Err = newProvisionalRefusal(result.Err)
 	}
 	return result
+}
+
+func newProvisionalRefusal(cause error) error {
+	if isProvisionalRefusal(cause) {
+		return cause
+	}
+	return status.Error(codes.Unavailable, provisionalRefusalPrefix+status.Convert(cause).Message())
 }
 
 func isProvisionalRefusal(err error) bool {

@@ -97,6 +97,8 @@ func (c *Candidacy) rejoinQueuedCandidate(attempts Attempts) (*Candidacy, error)
 	err := call.addCandidate()
 	if errors.Is(err, ErrSessionExpired) {
 		err = ErrRequestIDExpired
+	} else if c.isRefusedForSpace(err) {
+		err = c.service.config.Server.NewProvisionalRefusal(err) // Only this attempt's put has a record.
 	}
 	return call, err
 }
@@ -135,10 +137,14 @@ func (c *Candidacy) withdrawAbandonedJoins(attempts Attempts) {
 	})
 }
 
+func (c *Candidacy) isRefusedForSpace(err error) bool {
+	return status.Code(err) == codes.ResourceExhausted && !isTransient(err) || c.service.config.Server.IsProvisionalRefusal(err)
+}
+
 // convertJoinError reports a lack of space as an unknown outcome while another attempt keeps the key of the creation c.
 // It returns nil if an attempt has abandoned that key and gone on to the next creation, which then decides.
 func (c *Candidacy) convertJoinError(joinErr error) error {
-	if status.Code(joinErr) != codes.ResourceExhausted && !c.service.config.Server.IsProvisionalRefusal(joinErr) || isTransient(joinErr) {
+	if !c.isRefusedForSpace(joinErr) {
 		return joinErr
 	}
 	found, err := c.service.readCandidates(c.callCtx, &pb.RangeRequest{Key: c.key})
@@ -147,7 +153,7 @@ func (c *Candidacy) convertJoinError(joinErr error) error {
 		if err := c.recordAbandonment(); err != nil || c.service.config.State.HasRequestRecord(DeriveRequestID(c.put.RequestID, "creation")) {
 			return err
 		}
-		return joinErr
+		return c.service.config.Server.NewProvisionalRefusal(joinErr) // The next creation has no record.
 	}
 	return status.Errorf(codes.Unavailable,
 		"tailrace: an earlier attempt has left the key %.256q, which may be the owner, and this attempt cannot join it: %s", c.key, status.Convert(joinErr).Message())

@@ -35,6 +35,8 @@ type Server interface {
 	ProposeWithoutToken(ctx context.Context, proposal command.Command) (Response, error)
 	// IsProvisionalRefusal reports whether err refuses a proposal for space, although another attempt may still apply.
 	IsProvisionalRefusal(err error) bool
+	// NewProvisionalRefusal returns such a refusal with the message of cause.
+	NewProvisionalRefusal(cause error) error
 
 	// PassBarrier waits until the local state includes every write that was acknowledged before it.
 	PassBarrier(ctx context.Context) error
