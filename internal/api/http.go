@@ -34,12 +34,7 @@ func (l *Listener) newMonitoringMux(metricsHandler http.Handler) *http.ServeMux 
 			}
 			return nil
 		}),
-		CheckCorruption: l.newServerCheck(func(server *Server) error {
-			if slices.ContainsFunc(server.state.Alarms(), func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_CORRUPT }) {
-				return errCorruptionAlarm
-			}
-			return nil
-		}),
+		CheckCorruption: l.checkCorruption,
 	}.NewMux()
 	mux.Handle("/metrics", metricsHandler)
 	return mux
@@ -71,6 +66,19 @@ func (l *Listener) newServerCheck(check func(*Server) error) func(*http.Request)
 		defer server.httpCalls.Done()
 		return check(server)
 	}
+}
+
+// checkCorruption omits the stop reason, which an operator would take for a report of corruption.
+func (l *Listener) checkCorruption(*http.Request) error {
+	server := l.enterServer()
+	if server == nil {
+		return errors.New("not checked while this member does not serve")
+	}
+	defer server.httpCalls.Done()
+	if slices.ContainsFunc(server.state.Alarms(), func(alarm *pb.AlarmMember) bool { return alarm.Alarm == pb.AlarmType_CORRUPT }) {
+		return errCorruptionAlarm
+	}
+	return nil
 }
 
 func (l *Listener) checkHealth(request *http.Request) error {

@@ -75,7 +75,9 @@ func startBlockedMember(t *testing.T, member, blocker *testcluster.Member) {
 		}
 		defer response.Body.Close()
 		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
-		return strings.Contains(string(testassert.RequireOK(io.ReadAll(response.Body))(t)), fmt.Sprintf("unknown to these members: [%q]", blocker.Name))
+		body := string(testassert.RequireOK(io.ReadAll(response.Body))(t))
+		require.Contains(t, body, "data_corruption failed: not checked")
+		return strings.Contains(body, fmt.Sprintf("unknown to these members: [%q]", blocker.Name))
 	})
 	waitForLogLine(t, member, "waiting to raise the cluster's feature version")
 }
