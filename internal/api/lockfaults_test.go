@@ -84,13 +84,14 @@ func TestKeyGoesAfterManyCallsFailOutOfOrder(t *testing.T) {
 }
 
 func TestKeyGoesAfterCallsFromBeforeAndAfterTheRaiseFail(t *testing.T) {
-	f := startLockFixture(t)
+	f := startLockFixtureAtVersion(t, command.MinServingFeatureVersion)
 	revision := f.backend.machine.Revision()
 	firstCtx, cancelFirst := context.WithCancel(t.Context())
 	first := runAsync(func() error {
 		return f.server.callLock(firstCtx, "lock", 2)
 	})
 	f.waitForRevision(revision + 1)
+	require.NoError(t, testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureVersion)))(t).Err)
 	f.abandonLock(func() {
 		cancelFirst()
 		require.Error(t, <-first)
