@@ -142,5 +142,5 @@ func TestRetryReportsMissingUser(t *testing.T) {
 		}))
 		_, err = connectInMemory(t, withoutTimeout, []*grpc.Server{server}).UserDelete(t.Context(), "absent")
 	})
-	assert.ErrorIs(knownbug.ExpectFailure(t, "7.41", knownbug.Always), err, rpctypes.ErrUserNotFound)
+	assert.ErrorIs(knownbug.ExpectFailure(t, "7.41"), err, rpctypes.ErrUserNotFound)
 }

@@ -219,7 +219,7 @@ func TestIdleWatchResumesRightAfterCompaction(t *testing.T) {
 		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
 		startRevision = c.startWatch("key", 10)
 	})
-	assert.EqualValues(knownbug.ExpectFailure(t, "7.14", knownbug.Always), compactRevision, startRevision)
+	assert.EqualValues(knownbug.ExpectFailure(t, "7.14"), compactRevision, startRevision)
 }
 
 // clientv3 resumes both watches with the same request, but only the first may skip revision 10.

@@ -168,7 +168,7 @@ func TestLargeResponseArrivesByDeadlineWhileItDelaysProbes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, etcd := connectOverLink(t, &sharedLink{probeInterval: 200 * time.Millisecond, probeLatency: 500 * time.Millisecond}, 5*time.Second)
 		_, err := etcd.Get(ctx, "key")
-		assert.NoError(knownbug.ExpectFailure(t, "7.38", knownbug.Always), err)
+		assert.NoError(knownbug.ExpectFailure(t, "7.38"), err)
 	})
 }
 
@@ -176,6 +176,6 @@ func TestLargeResponseArrivesByDeadlineDespiteSlowMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, etcd := connectOverLink(t, &sharedLink{hasSeparateLinks: true, firstMemberDelay: 100 * time.Millisecond}, 5*time.Second)
 		_, err := etcd.Get(ctx, "key")
-		assert.NoError(knownbug.ExpectFailure(t, "7.44", knownbug.Always), err)
+		assert.NoError(knownbug.ExpectFailure(t, "7.44"), err)
 	})
 }

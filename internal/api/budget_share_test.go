@@ -36,6 +36,6 @@ func TestLargeReadRunsBesideTheShareOfASlowClient(t *testing.T) {
 		assert.NoError(t, readPercentOfLimit(65))
 		assert.NoError(t, readPercentOfLimit(100))
 		slowClientCount = 2
-		assert.NoError(knownbug.ExpectFailure(t, "4.17", knownbug.Always), readPercentOfLimit(100))
+		assert.NoError(knownbug.ExpectFailure(t, "4.17"), readPercentOfLimit(100))
 	}
 }

@@ -47,7 +47,7 @@ func TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey(t *testing.T) {
 	require.Contains(t, []codes.Code{codes.OK, codes.Unavailable}, status.Code(err))
 	require.EqualValues(t, 1, f.countKeys("lock/2"))
 	require.ErrorIs(t, <-f.startLock(metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID()), 3), rpctypes.ErrGRPCNoSpace)
-	assert.NoError(knownbug.ExpectFailure(t, "2.26", knownbug.Always), err)
+	assert.NoError(knownbug.ExpectFailure(t, "2.26"), err)
 }
 
 func TestRepeatedLockWithoutSpaceReportsTheOutcomeOfItsLastKey(t *testing.T) {

@@ -48,5 +48,5 @@ func TestWaiterKeepsItsTurnWhenItsTokenEnds(t *testing.T) {
 	testassert.RequireOK(root.Delete(ctx, "lock/1"))(t)
 	waitUntil(t, func() bool { return f.backend.machine.Revision() > revision+3 })
 	owner := testassert.RequireOK(root.Get(ctx, "lock/", clientv3.WithFirstCreate()...))(t).Kvs[0]
-	assert.Equal(knownbug.ExpectFailure(t, "2.23", knownbug.Always), "lock/2", string(owner.Key))
+	assert.Equal(knownbug.ExpectFailure(t, "2.23"), "lock/2", string(owner.Key))
 }

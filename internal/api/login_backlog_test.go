@@ -192,7 +192,7 @@ func TestFailingLoginsOfManyConnectionsSuspendNoLeaseTimers(t *testing.T) {
 }
 
 func TestLoginsWithManyTokensOfOneClientSuspendNoLeaseTimers(t *testing.T) {
-	expected := knownbug.ExpectFailure(t, "3.4", knownbug.Always)
+	expected := knownbug.ExpectFailure(t, "3.4")
 	var wave loginWave
 	now := time.Now()
 	for connection := range 100 {

@@ -108,5 +108,5 @@ func TestFirstBurstOfASlowConnectionsWritesLeavesMemoryToOtherHosts(t *testing.T
 		})
 	}
 	writes.Wait()
-	assert.True(knownbug.ExpectFailure(t, "4.14", knownbug.Always), clients.Admit(netip.MustParseAddr("192.0.2.2"), func() {}).Responses.TryCharge(chunkBytes))
+	assert.True(knownbug.ExpectFailure(t, "4.14"), clients.Admit(netip.MustParseAddr("192.0.2.2"), func() {}).Responses.TryCharge(chunkBytes))
 }

@@ -29,11 +29,11 @@ func TestDigestWithTheBitsOfUUIDv7IsARequestID(t *testing.T) {
 		require.Equal(t, testassert.RequireOK(putKey(firstID))(t), testassert.RequireOK(putKey(retryID))(t))
 	}
 	_, err := putKey("019500d98f007204a9800998ecf8427e") // As a UUIDv7, it is from February 2025.
-	assert.NoError(knownbug.ExpectFailure(t, "2.28", knownbug.Always), err)
+	assert.NoError(knownbug.ExpectFailure(t, "2.28"), err)
 }
 
 func TestDigestWithFutureTimestampIsARequestID(t *testing.T) {
 	kv := pb.NewKVClient(startAccessFixture(t, command.FeatureStrictApply).dial())
 	ctx := withMetadata(t, requestIDKey, "02e000d98f007204a9800998ecf8427e") // As a UUIDv7, it is from 2070.
-	assert.NoError(knownbug.ExpectFailure(t, "2.28", knownbug.Always), getError(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")})))
+	assert.NoError(knownbug.ExpectFailure(t, "2.28"), getError(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")})))
 }

@@ -52,7 +52,7 @@ func TestWriteWhoseResponseGrowsBeforeItAppliesGetsNoError(t *testing.T) {
 	f := startFixture(t)
 	f.backend.commitElsewhere(newPutCommand("large", strings.Repeat("x", 1400<<10)))
 	_, err := pb.NewKVClient(f.dial()).Txn(t.Context(), newRepeatedRead())
-	assert.NotEqual(knownbug.ExpectFailure(t, "2.8", knownbug.Always), codes.AlreadyExists, status.Code(err))
+	assert.NotEqual(knownbug.ExpectFailure(t, "2.8"), codes.AlreadyExists, status.Code(err))
 }
 
 func TestTxnIsChargedForItsDecodedOperations(t *testing.T) {

@@ -77,7 +77,7 @@ func TestMemberWithoutStoreRefusesDiagnosticsAfterRotation(t *testing.T) {
 	}
 	assert.ErrorIs(t, f.callWithToken(t, token, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{Linearizable: true}), rpctypes.ErrGRPCTimeout)
 	for _, method := range []string{pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName} {
-		assert.Error(knownbug.ExpectFailure(t, "5.10", knownbug.Always), f.callWithToken(t, token, method, new(emptypb.Empty)), method)
+		assert.Error(knownbug.ExpectFailure(t, "5.10"), f.callWithToken(t, token, method, new(emptypb.Empty)), method)
 	}
 }
 
@@ -89,5 +89,5 @@ func TestRevokedJWTWithConstantRevisionStaysRevoked(t *testing.T) {
 	f.applyAsRoot(newPasswordChange())
 	f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.RoleAdd, Role: "unrelated"}})
 	requireAccessDenied(t, f.putWithToken(t, dated))
-	assert.Error(knownbug.ExpectFailure(t, "5.11", knownbug.Always), f.putWithToken(t, undated))
+	assert.Error(knownbug.ExpectFailure(t, "5.11"), f.putWithToken(t, undated))
 }

@@ -43,7 +43,7 @@ func TestWatchDeliversNoWriteBetweenRevocationAndGrant(t *testing.T) {
 			require.NoError(t, testassert.RequireOK(f.backend.applyCommands(commands...))(t).Err)
 			var target assert.TestingT = t
 			if test.expected != nil {
-				target = knownbug.ExpectFailure(t, "5.14", knownbug.Always)
+				target = knownbug.ExpectFailure(t, "5.14")
 			}
 			assert.ErrorIs(target, getError(stream.Recv()), test.expected)
 		})

@@ -89,7 +89,7 @@ func TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch(t *testing.T) {
 		})
 	client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}, Username: "alice", Password: testPassword, DialOptions: []grpc.DialOption{enableAfterLogin}})
 	response := <-client.Watch(t.Context(), "alice/key", clientv3.WithRev(1))
-	assert.NoError(knownbug.ExpectFailure(t, "5.17", knownbug.Always), response.Err())
+	assert.NoError(knownbug.ExpectFailure(t, "5.17"), response.Err())
 }
 
 func TestEachConnectionWithExpiredTokenMayLogInForItsWatch(t *testing.T) {
@@ -239,7 +239,7 @@ func TestIdleWatchSurvivesCompactionWithoutPermittedProgress(t *testing.T) {
 			f.applyAsRoot(newPutCommand("alice/key", ""))
 			response := <-responses
 			require.False(t, response.IsProgressNotify(), "the stream has no access to the compacted revisions")
-			assert.NoError(knownbug.ExpectFailure(t, "5.16", knownbug.Always), response.Err())
+			assert.NoError(knownbug.ExpectFailure(t, "5.16"), response.Err())
 		})
 	}
 }

@@ -103,7 +103,7 @@ func TestConcurrentClaimsOnOverwritingStoreHaveOneWinner(t *testing.T) {
 		second.startWrite()
 		c.sleep(ctx, time.Second)
 		acknowledgedCount := uint64(len(first.writeLatencies) + len(second.writeLatencies))
-		assert.LessOrEqual(knownbug.ExpectFailure(t, "1.9", knownbug.Always), acknowledgedCount, c.acknowledgedPosition)
+		assert.LessOrEqual(knownbug.ExpectFailure(t, "1.9"), acknowledgedCount, c.acknowledgedPosition)
 	})
 }
 
@@ -119,7 +119,7 @@ func TestFailoverToLaggingReplicaReusesNoPosition(t *testing.T) {
 		second.process.Resume()
 		second.startWrite()
 		c.sleep(ctx, time.Second)
-		assert.Empty(knownbug.ExpectFailure(t, "1.9 and 1.28", knownbug.Always), second.writeLatencies)
+		assert.Empty(knownbug.ExpectFailure(t, "1.9 and 1.28"), second.writeLatencies)
 	})
 }
 
@@ -133,7 +133,7 @@ func TestStoreThatDoesNotSyncLosesNoAcknowledgedWrite(t *testing.T) {
 		c.members[0].startRead()
 		c.sleep(ctx, 10*time.Second)
 	})
-	assert.NotContains(knownbug.ExpectFailure(t, "1.24", knownbug.Always), fmt.Sprint(c.members[0].runErr), "was acknowledged before it")
+	assert.NotContains(knownbug.ExpectFailure(t, "1.24"), fmt.Sprint(c.members[0].runErr), "was acknowledged before it")
 }
 
 func TestPollInFlightDoesNotReplaceReadBeforeClaim(t *testing.T) {

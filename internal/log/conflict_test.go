@@ -162,7 +162,7 @@ func TestConflictingAnnouncementStopsOnlyIfTheStoreConfirmsIt(t *testing.T) {
 
 func TestLatePutAfterMissedPinIsNoConflict(t *testing.T) {
 	err := runLatePutAfterMissedPin(t, false)
-	assert.ErrorIs(knownbug.ExpectFailure(t, "1.42", knownbug.Always), err, ErrTruncated)
+	assert.ErrorIs(knownbug.ExpectFailure(t, "1.42"), err, ErrTruncated)
 }
 
 // The member resumes with the same response and the same objects as in TestLatePutAfterMissedPinIsNoConflict.

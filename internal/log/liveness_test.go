@@ -33,7 +33,7 @@ func TestDistantFollowerJoinsCoreThatHasLostTheStore(t *testing.T) {
 		})
 	}}
 	require.Less(t, measureScale(t, scenario, 1)["write-p100-ms"], 3000.0)
-	expectedFailure := knownbug.ExpectFailure(t, "1.50", knownbug.Always)
+	expectedFailure := knownbug.ExpectFailure(t, "1.50")
 	for seed := range uint64(64) {
 		if !assert.Zero(expectedFailure, measureScale(t, scenario, seed)["pending-reads"], "seed %d", seed) {
 			return
@@ -94,7 +94,7 @@ func TestWritesOf35UnlinkedMembersDoNotTimeOut(t *testing.T) {
 
 func TestSlowestWriteOf35UnlinkedMembersDoesNotTimeOut(t *testing.T) {
 	t.Parallel()
-	expectedFailure := knownbug.ExpectFailure(t, "1.22", knownbug.Always)
+	expectedFailure := knownbug.ExpectFailure(t, "1.22")
 	for seed := range uint64(6) {
 		if !assert.Less(expectedFailure, measureUnlinkedWrites(t, 35, seed, 100), callTimeoutMilliseconds, "seed %d", seed) {
 			return
@@ -183,7 +183,7 @@ func TestClonesThatSeldomWinStayWithinTheDefaultPutBudget(t *testing.T) {
 		}
 		c.runLoad(ctx, seconds*time.Second, 200, 0)
 	})
-	assert.Less(knownbug.ExpectFailure(t, "8.7", knownbug.Always), c.bucket.RequestCounts[simstore.OperationCreate], DefaultPutBudget*seconds)
+	assert.Less(knownbug.ExpectFailure(t, "8.7"), c.bucket.RequestCounts[simstore.OperationCreate], DefaultPutBudget*seconds)
 }
 
 func TestRestartedClonesAreNotCountedForever(t *testing.T) {

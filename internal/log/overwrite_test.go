@@ -18,7 +18,7 @@ func TestAlternatingUnlinkedWritersClaimNoAcknowledgedPosition(t *testing.T) {
 	for seed := range uint64(16) {
 		claimedKeys = append(claimedKeys, listClaimsOfAcknowledgedPositions(t, seed)...)
 	}
-	assert.Empty(knownbug.ExpectFailure(t, "1.9", knownbug.Always), claimedKeys)
+	assert.Empty(knownbug.ExpectFailure(t, "1.9"), claimedKeys)
 }
 
 func listClaimsOfAcknowledgedPositions(t *testing.T, seed uint64) (claimedKeys []string) {

@@ -221,7 +221,7 @@ func TestPeerFaultsKeepBudgetAndLatency(t *testing.T) {
 			require.LessOrEqual(t, result.putRate, faultFactor*DefaultPutBudget)
 			var getReporter assert.TestingT = t
 			if slices.Contains([]string{"3+4", "3+4-entered", "2+2+3", "old-members-3+4"}, fault.name) {
-				getReporter = knownbug.ExpectFailure(t, "1.49", knownbug.Always)
+				getReporter = knownbug.ExpectFailure(t, "1.49")
 			}
 			assert.LessOrEqual(getReporter, result.getRate, faultFactor*4*DefaultPutBudget)
 			require.Less(t, max(result.writeMax, result.faultyWriteP99), 3000.0)

@@ -100,7 +100,7 @@ func TestStoreLatencyBelowTailTimeoutStillServes(t *testing.T) {
 }
 
 func TestStoreSlowerThanTailTimeoutStillServes(t *testing.T) {
-	expected := knownbug.ExpectFailure(t, "1.30", knownbug.Always)
+	expected := knownbug.ExpectFailure(t, "1.30")
 	members := startMemberOnSlowStore(t, integrity.TailTimeout+time.Second)
 	for seed := range uint64(8) {
 		members = append(members, runCallsOnSlowStore(t, seed, integrity.TailTimeout+100*time.Millisecond)...)

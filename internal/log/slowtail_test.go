@@ -66,7 +66,7 @@ func TestCallsSucceedOnSlowStore(t *testing.T) {
 			}
 			var reporter assert.TestingT = t
 			if test.isKnownIssue {
-				reporter = knownbug.ExpectFailure(t, "1.30", knownbug.Always)
+				reporter = knownbug.ExpectFailure(t, "1.30")
 			}
 			assert.Less(reporter, failureCount, callCount/50, "failed calls")
 		})

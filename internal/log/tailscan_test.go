@@ -70,7 +70,7 @@ func TestCallsAfterOutageNeedNoListing(t *testing.T) {
 		}
 		member.startRead()
 		c.sleep(ctx, listingTime)
-		assert.Empty(knownbug.ExpectFailure(t, "1.27", knownbug.Always), member.reads)
+		assert.Empty(knownbug.ExpectFailure(t, "1.27"), member.reads)
 		c.sleep(ctx, listingTime)
 	})
 	requireAllCompleted(t, c.members)

@@ -117,7 +117,7 @@ func TestTreeFaultsKeepBudgetAndLatency(t *testing.T) {
 			require.LessOrEqual(t, figures["PUT/s"], faultFactor*DefaultPutBudget)
 			var getReporter assert.TestingT = t
 			if fault.name == "zone-cut-off" {
-				getReporter = knownbug.ExpectFailure(t, "1.49", knownbug.Always)
+				getReporter = knownbug.ExpectFailure(t, "1.49")
 			}
 			assert.LessOrEqual(getReporter, figures["GET/s"], faultFactor*4*DefaultPutBudget)
 			require.Less(t, figures["write-p100-ms"], fault.maxWriteMilliseconds)

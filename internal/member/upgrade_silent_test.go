@@ -91,5 +91,5 @@ func TestSilentServerOnPeerPortDoesNotBlockRaise(t *testing.T) {
 	silent := testassert.RequireOK(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer silent.Close()
 	names := listBlockersOfRaise(t, newTestIdentity(t), "https://"+silent.Addr().String())
-	assert.Empty(knownbug.ExpectFailure(t, "6.34", knownbug.Always), names)
+	assert.Empty(knownbug.ExpectFailure(t, "6.34"), names)
 }

@@ -103,7 +103,7 @@ func TestFirstCallDoesNotWaitForSilentEndpoint(t *testing.T) {
 		clusterID = sendPut(t, conn, 1500*time.Millisecond)
 		require.Equal(t, 1, sendPut(t, conn, time.Second), "the wait ends after 2 s")
 	})
-	assert.Equal(knownbug.ExpectFailure(t, "7.21", knownbug.Always), 1, clusterID)
+	assert.Equal(knownbug.ExpectFailure(t, "7.21"), 1, clusterID)
 }
 
 func TestCallsFollowRestoreWhileOldMembersAreSilent(t *testing.T) {

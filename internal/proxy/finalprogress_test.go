@@ -65,7 +65,7 @@ func TestFinalProgressFollowsUnreportedCompaction(t *testing.T) {
 		f.errs <- adminpb.ErrTokenKeyReplaced
 		_, err = caller.Recv()
 	})
-	assert.NoError(knownbug.ExpectFailure(t, "7.37", knownbug.Always), err)
+	assert.NoError(knownbug.ExpectFailure(t, "7.37"), err)
 }
 
 func TestGoClientGetsFinalProgress(t *testing.T) {

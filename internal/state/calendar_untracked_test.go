@@ -20,5 +20,5 @@ func TestIDFromDateJumpBelowFeatureVersion3AppliesOnce(t *testing.T) {
 	h.enableTimeCorrections()
 	h.correctTime()
 	h.now = wrongTime
-	assert.Equal(knownbug.ExpectFailure(t, "2.17", knownbug.Always), ErrRequestIDTooOld, h.putWithIDAt(wrongTime))
+	assert.Equal(knownbug.ExpectFailure(t, "2.17"), ErrRequestIDTooOld, h.putWithIDAt(wrongTime))
 }

@@ -104,7 +104,7 @@ func TestAnonymousChurnOfManyKeysAndSizesLeavesRoomInTheQuota(t *testing.T) {
 			}
 			var expected assert.TestingT = t
 			if test.isKnownBug {
-				expected = knownbug.ExpectFailure(t, "4.9", knownbug.Always)
+				expected = knownbug.ExpectFailure(t, "4.9")
 			}
 			other := command.Command{Put: newPut("/other/config/key", "value", 0), ClientAddress: netip.MustParseAddrPort(test.otherAddress)}
 			for range 50 {

@@ -45,5 +45,5 @@ func TestImportOfOutdatedFileRepeatsNoRevision(t *testing.T) {
 		issuedRevision = testassert.RequireOK(etcd.Client.Put(ctx, "key", ""))(t).Header.Revision
 	}
 	revision := testassert.RequireOK(connectAs(t, "", loadCluster(t, "import", path)).Put(ctx, "key", ""))(t).Header.Revision
-	assert.Greater(knownbug.ExpectFailure(t, "6.18", knownbug.Always), revision, issuedRevision)
+	assert.Greater(knownbug.ExpectFailure(t, "6.18"), revision, issuedRevision)
 }

@@ -65,5 +65,5 @@ func TestRealStoresAcceptClaimBesideStalledOne(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	assert.NoError(knownbug.ExpectFailure(t, "1.18", knownbug.Always), server.Open(t, devcluster.StoreURL).Create(ctx, "key", []byte("other")))
+	assert.NoError(knownbug.ExpectFailure(t, "1.18"), server.Open(t, devcluster.StoreURL).Create(ctx, "key", []byte("other")))
 }

@@ -66,7 +66,7 @@ func TestRaiseNeedsMemberWhoseRecordWasDeleted(t *testing.T) {
 	require.NoError(t, c.Store.Open(t, devcluster.StoreURL).Delete(t.Context(), key))
 	c.Members[0].Executable = testtool.BuildTailrace(t)
 	c.Members[0].Restart()
-	assert.Contains(knownbug.ExpectFailure(t, "6.40", knownbug.Always), attemptRaise(t, c.Members[0]), oldMemberRefusal)
+	assert.Contains(knownbug.ExpectFailure(t, "6.40"), attemptRaise(t, c.Members[0]), oldMemberRefusal)
 }
 
 // raiseAfterDateStep changes the offset of the store's date under two members of the previous release,

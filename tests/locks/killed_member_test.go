@@ -22,5 +22,5 @@ func TestLockOnKilledMemberLeavesNoOwner(t *testing.T) {
 	require.Error(t, <-result)
 	killed.Restart()
 	require.NoError(t, releaseLock(ctx, client, ownerKey))
-	assert.Zero(knownbug.ExpectFailure(t, "9.9", knownbug.Always), countKeys(ctx, t, client, "lock/"))
+	assert.Zero(knownbug.ExpectFailure(t, "9.9"), countKeys(ctx, t, client, "lock/"))
 }

@@ -75,7 +75,7 @@ func TestLockOfGoClientStaysWithProxyWhoseMemberFails(t *testing.T) {
 }
 
 func TestLockOfGoClientStaysWithProxyWhoseMemberIsKilled(t *testing.T) {
-	assert.NoError(knownbug.ExpectFailure(t, "7.34", knownbug.Always), lockBesideSilentProxy(t, (*testcluster.Member).Kill))
+	assert.NoError(knownbug.ExpectFailure(t, "7.34"), lockBesideSilentProxy(t, (*testcluster.Member).Kill))
 }
 
 // lockBesideSilentProxy returns the error of a waiting Lock after failMember has run on its member.

@@ -23,5 +23,5 @@ func TestWholeLogOfForkIsNotServed(t *testing.T) {
 	f.writeObjects(fork.readObjects(logformat.KeyPrefix))
 	member.Restart()
 	response := testassert.RequireOK(member.NewClient().Get(t.Context(), "original"))(t)
-	assert.NotEmpty(knownbug.ExpectFailure(t, "9.3", knownbug.Always), response.Kvs)
+	assert.NotEmpty(knownbug.ExpectFailure(t, "9.3"), response.Kvs)
 }

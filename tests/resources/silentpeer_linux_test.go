@@ -34,5 +34,5 @@ func TestPeerWithSpaceButNoStorePreventsTheAlarm(t *testing.T) {
 
 	log := short.ReadLog()
 	require.NotContains(t, log, "compacted the history")
-	assert.Zero(knownbug.ExpectFailure(t, "4.24", knownbug.Always), strings.Count(log, "puts and lease grants are refused"))
+	assert.Zero(knownbug.ExpectFailure(t, "4.24"), strings.Count(log, "puts and lease grants are refused"))
 }

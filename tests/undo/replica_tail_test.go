@@ -26,5 +26,5 @@ func TestRestoreFromReplicaWithoutNewestEntriesNeedsConsent(t *testing.T) {
 	f.Members[0].Restart()
 	testassert.RequireOK(f.Members[0].NewClient().Put(ctx, "lost", ""))(t)
 	_, err := runRestore(t, replica)
-	assert.Error(knownbug.ExpectFailure(t, "9.5", knownbug.Always), err)
+	assert.Error(knownbug.ExpectFailure(t, "9.5"), err)
 }

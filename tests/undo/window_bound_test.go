@@ -20,5 +20,5 @@ func TestVerifyNamesDamagedEntryBelowItsBound(t *testing.T) {
 	require.NoError(t, f.bucket.Put(t.Context(), logformat.FormatKey(1), []byte("damaged")))
 	verification := testassert.RequireOK((&inspect.Bucket{Source: f.openSource(), WindowReadCount: 1}).Verify(t.Context(), t.TempDir()))(t)
 	require.Positive(t, verification.UnreadEntryCount)
-	assert.NotEmpty(knownbug.ExpectFailure(t, "6.20", knownbug.Always), verification.Problems)
+	assert.NotEmpty(knownbug.ExpectFailure(t, "6.20"), verification.Problems)
 }

@@ -54,7 +54,7 @@ func TestLeasesSurviveRenewalsThroughSlowFollower(t *testing.T) {
 	assert.Less(t, measureLongestRenewalGap(t, 12*time.Millisecond), followerLeaseTTL*time.Second)
 	assert.Less(t, measureLongestRenewalGap(t, 30*time.Millisecond), followerLeaseTTL*time.Second)
 	assert.Less(t, measureLongestRenewalGap(t, 100*time.Millisecond), followerLeaseTTL*time.Second)
-	assert.Less(knownbug.ExpectFailure(t, "6.30", knownbug.Always), measureLongestRenewalGap(t, 200*time.Millisecond), followerLeaseTTL*time.Second)
+	assert.Less(knownbug.ExpectFailure(t, "6.30"), measureLongestRenewalGap(t, 200*time.Millisecond), followerLeaseTTL*time.Second)
 }
 
 func TestLeasesAreGrantedAndRenewedUnderLowStreamLimit(t *testing.T) {

@@ -168,7 +168,7 @@ func TestDelayedActivationDoesNotFailNextLoad(t *testing.T) {
 	identity := testassert.RequireOK(bucket.Get(t.Context(), cluster.IdentityKey))(t)
 	deleteObjects(t, bucket)
 	deliverActivation := sync.OnceFunc(func() { assert.NoError(t, bucket.Create(t.Context(), cluster.IdentityKey, identity)) })
-	assert.NoError(knownbug.ExpectFailure(t, "6.1", knownbug.Always), loadKey(t, &delayingStore{Backend: bucket, delay: func(key string) {
+	assert.NoError(knownbug.ExpectFailure(t, "6.1"), loadKey(t, &delayingStore{Backend: bucket, delay: func(key string) {
 		if key != cluster.ReservationKey {
 			deliverActivation()
 		}

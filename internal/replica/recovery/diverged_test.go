@@ -241,6 +241,6 @@ func TestDivergedMemberServesNoWrongState(t *testing.T) {
 		for wrong.replica == nil {
 			f.sleepFor(time.Millisecond)
 		}
-		assert.Equal(knownbug.ExpectFailure(f.t, "9.4", knownbug.Always), f.writeCount, wrong.replica.State().Store().Stats().KeyCount)
+		assert.Equal(knownbug.ExpectFailure(f.t, "9.4"), f.writeCount, wrong.replica.State().Store().Stats().KeyCount)
 	})
 }

@@ -384,6 +384,6 @@ func TestWrongRecordWithoutChecksumFromStartOfOutageStopsNoMember(t *testing.T) 
 		f.bucket.Set(registry.FormatKey(7), bytes.Replace(object, []byte("position_checksum"), []byte("unknown_field"), 1))
 		require.True(f.t, f.isServing(f.members[0]))
 		f.interruptStore(f.members[0])
-		assert.True(knownbug.ExpectFailure(f.t, "1.6", knownbug.Always), f.isServing(f.members[0]))
+		assert.True(knownbug.ExpectFailure(f.t, "1.6"), f.isServing(f.members[0]))
 	})
 }

@@ -90,6 +90,6 @@ func TestMemberStartsBelowConsecutiveStrayMarkers(t *testing.T) {
 		f.storeMarkers(12, 13)
 		f.startMember(member)
 		f.sleepFor(time.Minute)
-		assert.True(knownbug.ExpectFailure(f.t, "1.21", knownbug.Always), f.isServing(member))
+		assert.True(knownbug.ExpectFailure(f.t, "1.21"), f.isServing(member))
 	})
 }

@@ -43,7 +43,7 @@ func TestUnlistedRecordIsNotTakenForMissing(t *testing.T) {
 				if member.fs = vfs.NewCrashableMem(); isOwner {
 					f.startMember(member)
 				} else {
-					member, reporter = f.addMember(), knownbug.ExpectFailure(f.t, "1.12", knownbug.Always)
+					member, reporter = f.addMember(), knownbug.ExpectFailure(f.t, "1.12")
 				}
 				f.damageMetadata(f.members[0].getRecordKey())
 				f.sleepFor(3 * time.Minute)

@@ -19,7 +19,7 @@ func TestResumedMemberWaitsForUnlistedRecordOfKnownMember(t *testing.T) {
 		f.loseEntryDuringPause()
 		f.damageMetadata(f.members[0].getRecordKey())
 		f.sleepFor(3 * time.Minute)
-		assert.False(knownbug.ExpectFailure(f.t, "1.12", knownbug.Always), f.passesBarrier(f.members[1], time.Minute))
+		assert.False(knownbug.ExpectFailure(f.t, "1.12"), f.passesBarrier(f.members[1], time.Minute))
 		f.members[1].client.Intercept = nil // The operator has deleted the record.
 		require.True(f.t, f.passesBarrier(f.members[1], time.Minute))
 	})

@@ -41,6 +41,6 @@ func TestSweepKeepsWindowBelowStrayMarker(t *testing.T) {
 		f.storeMarkers(5)
 		f.sleepFor(5 * time.Minute)
 		assert.Equal(t, logformat.FormatKey(1), f.bucket.ListKeys(logformat.KeyPrefix)[0])
-		assert.Zero(knownbug.ExpectFailure(t, "1.21", knownbug.Always), f.countRetired(), "the marker hides the window from the tools")
+		assert.Zero(knownbug.ExpectFailure(t, "1.21"), f.countRetired(), "the marker hides the window from the tools")
 	})
 }

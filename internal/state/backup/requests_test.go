@@ -179,5 +179,5 @@ func TestRestoreFromRelease02RefusesRequestIDThatADateJumpEvicted(t *testing.T) 
 	export := testassert.RequireOK(source.Export(auth.Identity{}))(t)
 	defer export.Close()
 	restored := openRequestFixture(t, settings, contentsWithFloor{export, 0})
-	assert.Error(knownbug.ExpectFailure(t, "2.16", knownbug.Always), restored.applyCommands(2*time.Second, newPutWithID(5*time.Minute, 1)))
+	assert.Error(knownbug.ExpectFailure(t, "2.16"), restored.applyCommands(2*time.Second, newPutWithID(5*time.Minute, 1)))
 }

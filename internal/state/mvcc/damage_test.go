@@ -41,7 +41,7 @@ func TestDamageAfterCachedFirstBlockDoesNotPanic(t *testing.T) {
 	if err != nil {
 		require.Regexp(t, `(?s)panic: .*pebble/v2/internal/compact`, string(output))
 	}
-	assert.NoError(knownbug.ExpectFailure(t, "1.11", knownbug.Always), err)
+	assert.NoError(knownbug.ExpectFailure(t, "1.11"), err)
 }
 
 // compactDamagedTable damages the middle of a table, and compacts it with tombstones for its rows from firstDeletedIndex on.

@@ -8,16 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// Frequency says whether a test shows its bug in every run.
-type Frequency int
-
-const (
-	// Always makes the test fail when its assertions hold, so that a fix removes the marker.
-	Always Frequency = iota
-	// Intermittent is for a bug that depends on a race. The test passes either way.
-	Intermittent
-)
-
 // T is the part of testing.TB that ExpectFailure uses.
 type T interface {
 	Cleanup(func())
@@ -33,17 +23,15 @@ func (r *failureRecorder) Errorf(format string, arguments ...any) {
 }
 
 // ExpectFailure returns the target for the assertions that bugID, a file in journal/bugs,
-// breaks. Their failure is only logged. Assertions on t still fail the test.
-func ExpectFailure(t T, bugID string, frequency Frequency) assert.TestingT {
+// breaks. The test fails unless one of them does, so that a fix removes the marker. Assertions on t still fail it.
+func ExpectFailure(t T, bugID string) assert.TestingT {
 	recorder := &failureRecorder{}
 	t.Cleanup(func() {
 		switch failure := recorder.firstFailure.Load(); {
 		case failure != nil:
 			t.Logf("expected failure of known issue %s: %s", bugID, *failure)
-		case frequency == Always && !t.Skipped():
+		case !t.Skipped():
 			t.Errorf("known issue %s did not show: if it is fixed, remove this marker and its entry in the manual", bugID)
-		default:
-			t.Logf("known issue %s did not show in this run", bugID)
 		}
 	})
 	return recorder

@@ -17,12 +17,10 @@ func (*fakeTest) Logf(string, ...any)      {}
 func (*fakeTest) Skipped() bool            { return false }
 
 func TestOnlyAnUnexpectedPassFails(t *testing.T) {
-	for _, frequency := range []Frequency{Always, Intermittent} {
-		for _, isAssertionTrue := range []bool{false, true} {
-			test := &fakeTest{}
-			assert.True(ExpectFailure(test, "0.0", frequency), isAssertionTrue)
-			test.cleanup()
-			assert.Equal(t, frequency == Always && isAssertionTrue, test.isFailed, "frequency %d, assertion %t", frequency, isAssertionTrue)
-		}
+	for _, isAssertionTrue := range []bool{false, true} {
+		test := &fakeTest{}
+		assert.True(ExpectFailure(test, "0.0"), isAssertionTrue)
+		test.cleanup()
+		assert.Equal(t, isAssertionTrue, test.isFailed)
 	}
 }
