@@ -42,4 +42,9 @@ The window of hedges was a wrong guess: the member's own results freed its slots
 
 ## Left
 
+**The case on two cores is not fixed.** The last runs of 0.2 and of the chosen build were simultaneous, on different cores, so the machine's load is an unlikely explanation.
+That build also closed 8,774 channels while the leases were granted, against 4; the table leaves those out. Streams still ended during the recovery.
+The first change alone did better than all later builds, but in a quieter period, so a later change may have made it worse. Unrelated changes to the log and to expiry entered between the builds.
+The next steps are simultaneous runs of those builds on an idle machine, and a count of ended streams by cause.
+
 Each repeat still costs a read and a response, because clients may count responses. A stream with more than 4,096 due leases can still need a command for each repeat.
