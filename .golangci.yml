@@ -179,7 +179,7 @@ linters:
           deny:
             - pkg: github.com/nilvane/tailrace/internal/log$
               desc: replica joins the log to the state
-            - pkg: github.com/nilvane/tailrace/internal/objectstore$
+            - pkg: github.com/nilvane/tailrace/internal/objectstore
               desc: apply is a pure function of the log
             - pkg: github.com/nilvane/tailrace/internal/base/scheduler$
               desc: apply is a pure function of the log

@@ -19,3 +19,7 @@ a cluster and its restore have the same name, and the majority rule still choose
 - A default name, such as the first cluster's ID, would not help: the client would still have to be told.
 
 What remains: a client without a name guesses as before, and a copy that keeps the name passes for a restore.
+
+An independent tester (a model) renamed a cluster while one member was paused. A new client with the old name then wrote to it, in 3 of 3 runs.
+A default read before the probe would close that, but a client could then not start its stale reads during an outage of the store.
+Preferring the report with the highest position fails if the stale member answers first. It is a documented limit: name a copy at its restore, not afterwards.

@@ -96,10 +96,15 @@ func (s identityCheckCounter) Get(ctx context.Context, key string) ([]byte, erro
 
 // countBudgetedGets returns the GETs since resetMeasurements without the identity checks, which no budget paces.
 func (c *testCluster) countBudgetedGets() int {
-	count := c.bucket.RequestCounts[simstore.OperationGet]
+	return c.bucket.RequestCounts[simstore.OperationGet] - c.checkIdentityCheckCount()
+}
+
+// checkIdentityCheckCount returns the identity checks since resetMeasurements, and requires at most 1.5 for each claim.
+func (c *testCluster) checkIdentityCheckCount() (count int) {
 	for _, member := range c.members {
-		count -= member.identityCheckCount
+		count += member.identityCheckCount
 	}
+	require.LessOrEqual(c.t, count, c.bucket.RequestCounts[simstore.OperationCreate]*3/2+len(c.members), "GETs of cluster.json")
 	return count
 }
 

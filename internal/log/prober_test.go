@@ -113,6 +113,7 @@ func (c *testCluster) countGets(ctx context.Context, writeRate float64) (counts 
 		member.store.RequestCounts, member.identityCheckCount = simstore.RequestCounts{}, 0
 	}
 	c.runLoad(ctx, 2*time.Second, writeRate, 300)
+	c.checkIdentityCheckCount()
 	for _, member := range c.members {
 		counts = append(counts, member.store.RequestCounts[simstore.OperationGet]-member.identityCheckCount)
 	}
