@@ -103,5 +103,8 @@ An independent tester (a model) found two more losses on member processes.
 
 | Loss | Cause | Fix |
 |---|---|---|
-| A fourth run of the bursts, at a load average of 150, lost 80 of 140 leases from second 138 | The collapse never ends, and some clients get no renewal through. The three runs above had only ended before the minute of serving time. | The failover period counts from the last time at which most members were marked. That delay has no bound, but a renewer still expires its answered leases at their TTL. |
+| A fourth run of the bursts, at a load average of 150, lost 80 of 140 leases from second 138 | The collapse never ends, and some clients get no renewal through. The three runs above had only ended before the minute of serving time. | The failover period counts from the last time at which most members were marked. A renewer still expires its answered leases at their TTL. |
 | All members lost their whole network for 30, 55 or 130 s. 10, 4 and 4 of 23 leases of 5 s expired 25 s after its return. | The clients were in backoffs of TCP and gRPC, and an outage of the store was no absence. | Hearing neither the store nor a peer is an absence. |
+
+The first fix had no bound. A store of 400-1,500 ms marks all members, so a killed member's lease of 2 s still existed after 190 s, while other clients renewed.
+The delay now ends after 10 minutes. The loss had shown in only one of the tester's four runs, so the passing runs after the fix do not prove it.

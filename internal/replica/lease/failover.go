@@ -17,6 +17,8 @@ const (
 	// maxLagDelay is how long a lease outlasts its TTL during a lag. It counts from the end of the TTL, so repeated lags do not add up.
 	maxLagDelay      = time.Minute
 	lagCheckInterval = time.Second
+	// maxMajorityLagDelay bounds the time that a lag of most members adds, because a slow store marks all members for as long as it lasts.
+	maxMajorityLagDelay = 10 * time.Minute
 	// lagCheckWindow leaves time to read the records of a large cluster, which takes several checks.
 	lagCheckWindow = 10 * time.Second
 )
@@ -125,7 +127,7 @@ func (r *failoverRules) addPeriods(class timerClass, end time.Duration) time.Dur
 func (r *failoverRules) computeExtendedEnd(t *timer, servingTime time.Duration) time.Duration {
 	end, extended := t.end, r.addPeriods(t.class, t.end)
 	if t.class == classFailover {
-		end = max(end, r.majorityLaggedAt)
+		end = max(end, min(r.majorityLaggedAt, end+maxMajorityLagDelay))
 		extended = max(extended, end+r.periods.Failover)
 	}
 	if servingTime < r.lagEnds[t.class] {

@@ -199,3 +199,11 @@ func TestLagOfAllMembersDelaysNoAnsweredRenewal(t *testing.T) {
 		c.requireExpiryAfter(shortTTL)
 	})
 }
+
+func TestLastingLagOfMostMembersDoesNotPreventExpiry(t *testing.T) {
+	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
+		renewer.process.Kill()
+		c.lags = Lags{IsAnyLagging: true, AreMostLagging: true}
+		c.requireExpiryAfter(shortTTL + maxMajorityLagDelay + maxLagDelay)
+	})
+}
