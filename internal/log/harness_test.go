@@ -99,11 +99,16 @@ func (c *testCluster) countBudgetedGets() int {
 	return c.bucket.RequestCounts[simstore.OperationGet] - c.checkIdentityCheckCount()
 }
 
-// checkIdentityCheckCount returns the identity checks since resetMeasurements, and requires at most 1.5 for each claim.
-func (c *testCluster) checkIdentityCheckCount() (count int) {
+func (c *testCluster) countIdentityChecks() (count int) {
 	for _, member := range c.members {
 		count += member.identityCheckCount
 	}
+	return count
+}
+
+// checkIdentityCheckCount returns the identity checks since resetMeasurements, and requires at most 1.5 for each claim.
+func (c *testCluster) checkIdentityCheckCount() int {
+	count := c.countIdentityChecks()
 	require.LessOrEqual(c.t, count, c.bucket.RequestCounts[simstore.OperationCreate]*3/2+len(c.members), "GETs of cluster.json")
 	return count
 }

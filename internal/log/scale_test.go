@@ -105,7 +105,7 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 		runLoad(scenario.duration)
 		figures["PUT/s"] = float64(c.bucket.RequestCounts[simstore.OperationCreate]) / seconds
 		figures["GET/s"] = float64(c.bucket.RequestCounts[simstore.OperationGet]) / seconds
-		figures["budgeted-GET/s"] = float64(c.countBudgetedGets()) / seconds
+		figures["budgeted-GET/s"] = float64(c.bucket.RequestCounts[simstore.OperationGet]-c.countIdentityChecks()) / seconds
 		figures["cross-zone-KB/s"] = float64(meter.crossZoneBytes) / 1e3 / seconds
 		for id, byteCount := range meter.sentBytes {
 			figures["mean-sent-KB/s"] += float64(byteCount) / 1e3 / seconds / float64(scenario.memberCount)
