@@ -22,15 +22,17 @@ The checks ran on a shared machine, mostly at a load average of 100-250. The tes
 
 | Case | Latest result |
 |---|---|
-| Leases beside a paused member | None lost in four runs |
-| Leases in a congestion | 80 of 140 lost in one of seven runs. None in the runs since a lag of most members delays expiry, which [only postpones the loss](bugs/1.51-congestion-does-not-end.md). |
+| Leases beside a paused member | None lost in seven runs, three of them on the present code |
+| Leases in a congestion | None lost in three runs on the present code. One of seven earlier runs lost 80 of 140. A lag of most members now delays expiry, which [only postpones the loss](bugs/1.51-congestion-does-not-end.md). |
 | 600 logins of one user after a restart | No channel closed in three runs; 523 on 0.3, without a peer link |
 | 400,000 leases through an outage, on four cores | No channel closed in three runs, but none did on 0.3 on that machine either |
 | **250,000 leases on two cores** | **94,431 channels closed; 41,641 on 0.3, and none on 0.2** ([3.21](bugs/3.21-renewal-burst-outruns-cpu.md)) |
 | Independent check of leases | 14 runs with random faults: none of 7,460 expiries early, none of 71,780 TTLs too high. Five finds: three fixed, one a documented limit, one capped. |
-| Independent check of dates | 14 runs, 3,942 retries: nothing applied twice. Five finds, each with a fix. |
+| Independent check of dates | 14 runs, 3,942 retries: nothing applied twice. Five finds, all fixed and confirmed on processes. |
 | Independent check of the upgrade | 28 scenarios from 0.1.2, 0.2 and 0.3 without a loss |
 | Rolling upgrade of seven members from 0.3, with 23-28 faults | Three runs at 36-92% of the reference rates: no wrong answer, equal hashes. **One lost 664 leases**, with a starved generator; that is not explained. The stock clients' p99 was 39 s in another. |
+| The same on the present code, at a load average of 26 | 95% of the reference rates through 26 faults: no wrong answer, equal hashes, and none of the generator's leases lost. **23 of 140 stock clients closed their keep-alive channel.** By its timing that is the limit of `clientv3`: a store outage and a member's pause together lasted 11 s of a TTL of 15 s. |
+| Simulation | 3,000 fresh seeds pass, and all 69 planted bugs are caught |
 
 ## Open
 
