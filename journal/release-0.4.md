@@ -25,8 +25,8 @@ The checks ran on a shared machine, mostly at a load average of 100-250. The tes
 | Leases beside a paused member | None lost in seven runs, three of them on the present code |
 | Leases in a congestion | None lost in three runs on the present code. One of seven earlier runs lost 80 of 140. A lag of most members now delays expiry, which [only postpones the loss](bugs/1.51-congestion-does-not-end.md). |
 | 600 logins of one user after a restart | No channel closed in three runs; 523 on 0.3, without a peer link |
-| 400,000 leases through an outage, on four cores | No channel closed in three runs, but none did on 0.3 on that machine either |
-| **250,000 leases on two cores** | **94,431 channels closed; 41,641 on 0.3, and none on 0.2** ([3.21](bugs/3.21-renewal-burst-outruns-cpu.md)) |
+| 400,000 leases through an outage, on four cores | Three alternating runs on an idle machine: writes stall for 9-10 s afterwards, against 17-25 s on 0.3. Neither closed a channel. |
+| **250,000 leases on two cores** | On that idle machine, **225, 3 and 0 channels closed, and 3 leases expired**; the last stalls were at 21, 23 and 65 s. On 0.3, 147,898 closed, and two runs timed out. On the shared machine: 94,431; 41,641 on 0.3, and none on 0.2 ([3.21](bugs/3.21-renewal-burst-outruns-cpu.md)) |
 | Independent check of leases | 14 runs with random faults: none of 7,460 expiries early, none of 71,780 TTLs too high. Five finds: three fixed, one a documented limit, one capped. |
 | Independent check of dates | 14 runs, 3,942 retries: nothing applied twice. Five finds, all fixed and confirmed on processes. |
 | Independent check of the upgrade | 28 scenarios from 0.1.2, 0.2 and 0.3 without a loss |
