@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/latency"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
 )
 
@@ -58,6 +59,8 @@ type Bucket struct {
 	SplitLatency bool
 	// Preset, if set, replaces the three fields above.
 	Preset latency.Preset
+	// Link carries the requests and responses of every client.
+	Link *simlink.Link
 	// Faults applies to every client.
 	Faults Faults
 	// Outage applies to every client that has no outage of its own.
@@ -85,6 +88,7 @@ func NewBucket(simulation *simscheduler.Simulation) *Bucket {
 	return &Bucket{
 		DrawLatency:  func() time.Duration { return simulation.DrawDuration(20*time.Millisecond, 80*time.Millisecond) },
 		ListPageSize: 1000,
+		Link:         simlink.New(simulation),
 		simulation:   simulation,
 		objects:      map[string]object{},
 	}

@@ -6,18 +6,29 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/storeclock"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 )
 
-// Client is one process's connection to a Bucket. A request that was sent takes
+const (
+	// headerBytes is the size of a request or response without a body.
+	headerBytes = 500
+	// listedObjectBytes is the size of one object's element in a listing.
+	listedObjectBytes = 250
+)
+
+// Client is one process's connection to a Bucket. A request that was sent whole takes
 // its course even if the caller's context ends or its process is killed.
 type Client struct {
 	objectstore.Clock
+	// Link carries the client's requests and responses. Replace it to share it with other traffic.
+	Link *simlink.Link
 	// Outage cuts this client off.
 	Outage Outage
 	// Intercept, if set, sees each request before it is sent. A non-nil result
@@ -39,18 +50,18 @@ var _ objectstore.Store = (*Client)(nil)
 // NewClient returns a client for the tasks of process.
 func (b *Bucket) NewClient(process scheduler.Scheduler) *Client {
 	clock := &storeclock.Clock{GetMonotonicTime: process.Now}
-	return &Client{Clock: clock, bucket: b, scheduler: process, clock: clock}
+	return &Client{Clock: clock, Link: simlink.New(b.simulation), bucket: b, scheduler: process, clock: clock}
 }
 
 // Get implements objectstore.Store.
 func (c *Client) Get(ctx context.Context, key string) ([]byte, error) {
-	body, err := c.getSharedBody(ctx, key)
+	body, err := c.getSharedBody(ctx, key, math.MaxInt)
 	return bytes.Clone(body), err
 }
 
 // GetRange implements objectstore.Store.
 func (c *Client) GetRange(ctx context.Context, key string, offset int64, buffer []byte) error {
-	body, err := c.getSharedBody(ctx, key)
+	body, err := c.getSharedBody(ctx, key, len(buffer))
 	if err != nil {
 		return err
 	}
@@ -63,7 +74,7 @@ func (c *Client) GetRange(ctx context.Context, key string, offset int64, buffer 
 
 // GetPrefix implements objectstore.Store.
 func (c *Client) GetPrefix(ctx context.Context, key string, maxBytes int) ([]byte, error) {
-	body, err := c.getSharedBody(ctx, key)
+	body, err := c.getSharedBody(ctx, key, maxBytes)
 	return bytes.Clone(body[:min(len(body), maxBytes)]), err
 }
 
@@ -95,11 +106,11 @@ func (c *Client) ListAfter(ctx context.Context, prefix, afterKey string, limit i
 		}
 		var page []objectstore.ObjectInfo
 		var isTruncated bool
-		err := c.sendRequest(ctx, OperationList, prefix, func(outcome Outcome) error {
+		err := c.sendRequest(ctx, OperationList, prefix, 0, func(outcome Outcome) (int, error) {
 			if !outcome.IsListingEmpty {
 				page, isTruncated = c.bucket.listPage(prefix, firstKey, pageSize)
 			}
-			return nil
+			return len(page) * listedObjectBytes, nil
 		})
 		if err != nil {
 			return nil, err
@@ -117,25 +128,26 @@ func (c *Client) Delete(ctx context.Context, keys ...string) error {
 		return nil
 	}
 	keys = slices.Clone(keys)
-	return c.sendRequest(ctx, OperationDelete, keys[0], func(outcome Outcome) error {
+	return c.sendRequest(ctx, OperationDelete, keys[0], 0, func(outcome Outcome) (int, error) {
 		isPartial := outcome.Err != nil && len(keys) > 1 && c.bucket.simulation.DrawChance(0.5)
 		for _, key := range keys {
 			if !isPartial || c.bucket.simulation.DrawChance(0.5) {
 				c.bucket.applyMutation(Mutation{Operation: OperationDelete, Key: key})
 			}
 		}
-		return nil
+		return 0, nil
 	})
 }
 
-func (c *Client) getSharedBody(ctx context.Context, key string) ([]byte, error) {
+// getSharedBody returns the whole object, of which up to maxBytes use the links.
+func (c *Client) getSharedBody(ctx context.Context, key string, maxBytes int) ([]byte, error) {
 	var body []byte
-	err := c.sendRequest(ctx, OperationGet, key, func(Outcome) error {
+	err := c.sendRequest(ctx, OperationGet, key, 0, func(Outcome) (int, error) {
 		var exists bool
 		if body, exists = c.bucket.Lookup(key); !exists {
-			return objectstore.ErrNotFound
+			return 0, objectstore.ErrNotFound
 		}
-		return nil
+		return min(len(body), maxBytes), nil
 	})
 	if err != nil {
 		return nil, err
@@ -145,11 +157,11 @@ func (c *Client) getSharedBody(ctx context.Context, key string) ([]byte, error) 
 
 func (c *Client) writeObject(ctx context.Context, operation Operation, key string, body []byte) error {
 	mutation := Mutation{Operation: operation, Key: key, Body: bytes.Clone(body)}
-	return c.sendRequest(ctx, operation, key, func(Outcome) error {
+	return c.sendRequest(ctx, operation, key, len(body), func(Outcome) (int, error) {
 		if !c.bucket.applyMutation(mutation) {
-			return objectstore.ErrExists
+			return 0, objectstore.ErrExists
 		}
-		return nil
+		return 0, nil
 	})
 }
 
@@ -172,8 +184,8 @@ func (c *Client) chooseOutcome(operation Operation, key string) Outcome {
 }
 
 // sendRequest schedules commit, the request's atomic step in the bucket, and
-// waits for the response.
-func (c *Client) sendRequest(ctx context.Context, operation Operation, key string, commit func(Outcome) error) error {
+// waits for the response. The end of ctx stops the transfers in both directions.
+func (c *Client) sendRequest(ctx context.Context, operation Operation, key string, bodyBytes int, commit func(Outcome) (responseBytes int, err error)) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -191,13 +203,14 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 	}
 
 	var commitErr error
-	if !outcome.DropRequest {
-		simulation.AfterFunc(commitTime+outcome.CommitDelay, func() { commitErr = commit(outcome) })
-	}
+	var responseBytes int
+	upload, download := simlink.NewStream(c.Link, bucket.Link), simlink.NewStream(bucket.Link, c.Link)
 	responded, sentAt := c.scheduler.NewLatch(), c.scheduler.Now()
-	if !outcome.DropResponse {
-		// Timers with equal deadlines expire in the order of their start, so the commit comes first.
-		simulation.AfterFunc(responseTime, func() {
+	sendResponse := func() {
+		if ctx.Err() != nil {
+			responseBytes = 0
+		}
+		download.Write(headerBytes+responseBytes, func() {
 			if outcome.Err == nil {
 				c.clock.ObserveLatency(sentAt, c.scheduler.Now())
 				c.observeResponse()
@@ -205,7 +218,18 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 			responded.Open()
 		})
 	}
+	upload.Write(headerBytes+bodyBytes, func() {
+		if !outcome.DropRequest {
+			simulation.AfterFunc(commitTime+outcome.CommitDelay, func() { responseBytes, commitErr = commit(outcome) })
+		}
+		if !outcome.DropResponse {
+			// Timers with equal deadlines expire in the order of their start, so the commit comes first.
+			simulation.AfterFunc(responseTime, sendResponse)
+		}
+	})
 	if err := responded.Wait(ctx); err != nil {
+		upload.DiscardUnsent()
+		download.DiscardUnsent()
 		return err
 	}
 	if err := cmp.Or(outcome.Err, commitErr); err != nil {

@@ -77,3 +77,26 @@ func TestRequestLandsAfterItsSenderIsKilled(t *testing.T) {
 		assert.Equal(t, []string{"first"}, bucket.ListKeys(""))
 	})
 }
+
+func TestBodiesUseTheLinkUntilTheContextEnds(t *testing.T) {
+	runWithBucket(t, func(ctx context.Context, simulation *simscheduler.Simulation, bucket *simstore.Bucket) {
+		const megabyte = 1_000_000
+		store, body := bucket.NewClient(simulation), make([]byte, 3*megabyte)
+		store.Link.SetRate(megabyte)
+		bucket.Set("stored", body)
+		requireTimeout := func(request func(context.Context) error) {
+			requestCtx, cancel := simulation.WithTimeout(ctx, time.Second)
+			defer cancel()
+			require.ErrorIs(t, request(requestCtx), context.DeadlineExceeded)
+			require.NoError(t, simulation.Sleep(ctx, time.Minute))
+		}
+		requireTimeout(func(ctx context.Context) error { return store.Create(ctx, "uploaded", body) })
+		assert.InEpsilon(t, megabyte, store.Link.CountSentBytes(), 0.1)
+		requireTimeout(func(ctx context.Context) error { return store.GetRange(ctx, "stored", 0, body) })
+		assert.InEpsilon(t, megabyte, store.Link.CountReceivedBytes(), 0.1)
+
+		startTime := simulation.Now()
+		require.NoError(t, store.Create(ctx, "uploaded", body), "the partial upload has no effect")
+		assert.InDelta(t, 3, (simulation.Now() - startTime).Seconds(), 0.1)
+	})
+}

@@ -1,0 +1,264 @@
+package log
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+const (
+	overloadWarmUp = 5 * time.Second
+	// overloadWriteTimeout is the latency that a refused or unanswered write counts with.
+	overloadWriteTimeout = 5 * time.Second
+	maxRecoveryTime      = 5 * time.Second
+)
+
+// overloadTrigger overloads the links until it returns.
+type overloadTrigger struct {
+	name string
+	run  func(ctx context.Context, r *overloadRun)
+}
+
+var overloadTriggers = []overloadTrigger{
+	{"burst", func(ctx context.Context, r *overloadRun) {
+		r.loadFactor = 5
+		r.sleep(ctx, 6*time.Second)
+		r.loadFactor = 1
+	}},
+	{"store-stall", func(ctx context.Context, r *overloadRun) {
+		r.storeResumesAt = r.simulation.Now() + 5*time.Second
+		r.sleep(ctx, 5*time.Second)
+	}},
+	{"bandwidth-drop", func(ctx context.Context, r *overloadRun) {
+		r.setLinkRates(r.linkRate / 10)
+		r.sleep(ctx, 5*time.Second)
+		r.setLinkRates(r.linkRate)
+	}},
+}
+
+// overloadScenario is a cluster with a load that its links carry.
+type overloadScenario struct {
+	memberCount       int
+	linkRate          simlink.Rate
+	logBytesPerSecond int
+}
+
+func (s overloadScenario) String() string {
+	return fmt.Sprintf("%d-members-%d-Mbps", s.memberCount, s.linkRate/simlink.Mbps)
+}
+
+// overloadSecond holds the writes that started in one second, and the bytes that moved in it.
+type overloadSecond struct {
+	latencies                 []time.Duration
+	committedBytes, sentBytes int64
+}
+
+// overloadRun offers open-loop writes to a cluster on capped links.
+type overloadRun struct {
+	*testCluster
+	overloadScenario
+	loadFactor     float64
+	storeResumesAt time.Duration
+	seconds        []overloadSecond
+	// pendingWrites is indexed by the ID at the start of each record.
+	pendingWrites map[uint64]pendingOverloadWrite
+	// The trigger ran in seconds[triggerStart:triggerEnd].
+	triggerStart, triggerEnd int
+}
+
+type pendingOverloadWrite struct {
+	startedAt                 time.Duration
+	secondIndex, latencyIndex int
+}
+
+// runOverload continues the load for observationTime after trigger.
+func runOverload(t testing.TB, seed uint64, scenario overloadScenario, trigger overloadTrigger, observationTime time.Duration) *overloadRun {
+	r := &overloadRun{
+		testCluster: newTestCluster(t, seed), overloadScenario: scenario, loadFactor: 1,
+		seconds: make([]overloadSecond, 1), pendingWrites: map[uint64]pendingOverloadWrite{},
+	}
+	r.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
+	r.adjustConfig = func(config *Config) { config.Apply = r.acknowledgeWrites }
+	r.run(func(ctx context.Context) {
+		r.startMembers(ctx, r.memberCount)
+		r.setLinkRates(r.linkRate)
+		for _, member := range r.members {
+			member.store.Link = r.network.GetMemberLink(member.config.MemberID)
+			member.store.Intercept = r.delayRequestInStall
+			member.process.Go(func() { r.offerWrites(ctx, member) })
+		}
+		r.simulation.Go(func() { r.sampleLinks(ctx) })
+		r.sleep(ctx, overloadWarmUp)
+		r.triggerStart = int(r.simulation.Now() / time.Second)
+		trigger.run(ctx, r)
+		r.triggerEnd = int(r.simulation.Now() / time.Second)
+		// The writes of the last observed second get one more to complete.
+		r.sleep(ctx, observationTime+time.Second)
+	})
+	r.seconds = r.seconds[:r.triggerEnd+int(observationTime/time.Second)]
+	for _, member := range r.members {
+		require.NoError(t, member.runErr)
+	}
+	// A benchmark runs its cleanups only after the last seed.
+	r.simulation.Close()
+	r.testCluster = nil
+	return r
+}
+
+func (r *overloadRun) setLinkRates(rate simlink.Rate) {
+	for _, member := range r.members {
+		r.network.GetMemberLink(member.config.MemberID).SetRate(rate)
+	}
+}
+
+func (r *overloadRun) delayRequestInStall(simstore.Operation, string) *simstore.Outcome {
+	if delay := r.storeResumesAt - r.simulation.Now(); delay > 0 {
+		return &simstore.Outcome{CommitDelay: delay}
+	}
+	return nil
+}
+
+func (r *overloadRun) getCurrentSecond() *overloadSecond { return &r.seconds[len(r.seconds)-1] }
+
+func (r *overloadRun) sampleLinks(ctx context.Context) {
+	for previousTotal := int64(0); r.simulation.Sleep(ctx, time.Second) == nil; {
+		var total int64
+		for _, member := range r.members {
+			total += member.store.Link.CountSentBytes()
+		}
+		r.getCurrentSecond().sentBytes, previousTotal = total-previousTotal, total
+		r.seconds = append(r.seconds, overloadSecond{})
+	}
+}
+
+func (r *overloadRun) offerWrites(ctx context.Context, member *testMember) {
+	const clusterWritesPerSecond = 500
+	padding := rand.NewChaCha8([32]byte{byte(member.config.MemberID)})
+	for {
+		meanSeconds := float64(r.memberCount) / clusterWritesPerSecond / r.loadFactor
+		if member.process.Sleep(ctx, time.Duration(r.simulation.Random.ExpFloat64()*meanSeconds*float64(time.Second))) != nil {
+			return
+		}
+		record := make([]byte, r.logBytesPerSecond/clusterWritesPerSecond)
+		_, _ = padding.Read(record) // It never fails.
+		second := r.getCurrentSecond()
+		r.pendingWrites[binary.BigEndian.Uint64(record)] = pendingOverloadWrite{r.simulation.Now(), len(r.seconds) - 1, len(second.latencies)}
+		second.latencies = append(second.latencies, overloadWriteTimeout)
+		if _, err := member.Append(record); err != nil {
+			require.ErrorIs(r.t, err, ErrOverloaded)
+		}
+	}
+}
+
+func (r *overloadRun) acknowledgeWrites(_ context.Context, delivery Delivery) error {
+	for _, entry := range delivery.Entries {
+		for _, batch := range entry.Batches {
+			if batch.IsOwn {
+				r.acknowledgeBatch(batch)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *overloadRun) acknowledgeBatch(batch logformat.Batch) {
+	records, err := batch.DecodeRecords()
+	require.NoError(r.t, err)
+	for _, record := range records {
+		id := binary.BigEndian.Uint64(record)
+		if write, isPending := r.pendingWrites[id]; isPending {
+			delete(r.pendingWrites, id)
+			r.seconds[write.secondIndex].latencies[write.latencyIndex] = min(r.simulation.Now()-write.startedAt, overloadWriteTimeout)
+			r.getCurrentSecond().committedBytes += int64(len(record))
+		}
+	}
+}
+
+// computeNormalP99 returns milliseconds, over two seconds whose writes completed before the trigger.
+func (r *overloadRun) computeNormalP99() float64 {
+	var latencies []time.Duration
+	for _, second := range r.seconds[r.triggerStart-3 : r.triggerStart-1] {
+		latencies = append(latencies, second.latencies...)
+	}
+	return computePercentile(latencies, 99)
+}
+
+// computeRecoveryTime returns the time after the trigger from which each second's p99 is at most twice the normal one.
+func (r *overloadRun) computeRecoveryTime() time.Duration {
+	end, limit := len(r.seconds), 2*r.computeNormalP99()
+	for end > r.triggerEnd && computePercentile(r.seconds[end-1].latencies, 99) <= limit {
+		end--
+	}
+	return time.Duration(end-r.triggerEnd) * time.Second
+}
+
+// computeCommitRate returns the mean of the committed bytes.
+func computeCommitRate(seconds []overloadSecond) (bytesPerSecond float64) {
+	for _, second := range seconds {
+		bytesPerSecond += float64(second.committedBytes) / float64(len(seconds))
+	}
+	return bytesPerSecond
+}
+
+func (r *overloadRun) formatSeconds() string {
+	var table strings.Builder
+	fmt.Fprintf(&table, "the trigger runs from second %d to %d\nsecond  p50 ms  p99 ms  committed MB  sent MB per member\n", r.triggerStart, r.triggerEnd)
+	for index, second := range r.seconds {
+		fmt.Fprintf(&table, "%6d %7.0f %7.0f %13.1f %19.1f\n", index, computePercentile(second.latencies, 50), computePercentile(second.latencies, 99),
+			float64(second.committedBytes)/1e6, float64(second.sentBytes)/1e6/float64(r.memberCount))
+	}
+	return table.String()
+}
+
+func TestLatencyRecoversAfterOverload(t *testing.T) {
+	for _, scenario := range []overloadScenario{{7, 20 * simlink.Mbps, 0.4e6}, {21, 20 * simlink.Mbps, 0.2e6}} {
+		for _, trigger := range overloadTriggers {
+			t.Run(fmt.Sprint(scenario, "/", trigger.name), func(t *testing.T) {
+				r := runOverload(t, 1, scenario, trigger, maxRecoveryTime+3*time.Second)
+				t.Log(r.formatSeconds())
+				require.Less(t, r.computeNormalP99(), 250.0, "p99 in ms before the trigger")
+				assert.LessOrEqual(knownbug.ExpectFailure(t, "1.51"), r.computeRecoveryTime(), maxRecoveryTime)
+			})
+		}
+	}
+}
+
+// BenchmarkOverload reports means over seeds in simulated time. A recovery time of 20 s means none.
+// Run it with -benchtime 1x, and with -v for the figures of each second.
+func BenchmarkOverload(b *testing.B) {
+	for _, scenario := range []overloadScenario{
+		{3, 20 * simlink.Mbps, 0.5e6}, {7, 100 * simlink.Mbps, 2e6}, {7, 1000 * simlink.Mbps, 13.8e6},
+		{21, 100 * simlink.Mbps, 1e6}, {21, 1000 * simlink.Mbps, 13.8e6}, {35, 200 * simlink.Mbps, 1.5e6}, {35, 1000 * simlink.Mbps, 13.8e6},
+	} {
+		for _, trigger := range overloadTriggers {
+			b.Run(fmt.Sprint(scenario, "/", trigger.name), func(b *testing.B) {
+				sums := map[string]float64{"ns/op": 0}
+				for seed := uint64(0); b.Loop(); seed++ {
+					r := runOverload(b, seed, scenario, trigger, 20*time.Second)
+					if testing.Verbose() {
+						b.Log(r.formatSeconds())
+					}
+					sums["normal-p99-ms"] += r.computeNormalP99()
+					sums["recovery-s"] += r.computeRecoveryTime().Seconds()
+					sums["trigger-MB/s"] += computeCommitRate(r.seconds[r.triggerStart:r.triggerEnd]) / 1e6
+					sums["final-MB/s"] += computeCommitRate(r.seconds[len(r.seconds)-5:]) / 1e6
+				}
+				for unit, sum := range sums {
+					b.ReportMetric(sum/float64(b.N), unit)
+				}
+			})
+		}
+	}
+}
