@@ -53,6 +53,8 @@ type Version string
 type Capabilities struct {
 	// HasOrderedListing is false if a listing must fetch and sort a whole directory, whatever its limit and afterKey.
 	HasOrderedListing bool
+	// HasCopy is false if Copy always returns ErrCopyUnsupported. If it is true, a server or its policy may still refuse.
+	HasCopy bool
 	// MaxKeysPerPage and MaxKeysPerDelete are the most keys in one request of List and of Delete.
 	MaxKeysPerPage, MaxKeysPerDelete int
 }

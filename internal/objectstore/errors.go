@@ -41,6 +41,8 @@ var (
 	ErrAccessDenied = errors.New("access denied")
 	// ErrRejected reports that the store will never accept the request, for example because its KMS key is disabled.
 	ErrRejected = errors.New("object store rejects the request")
+	// ErrCopyUnsupported reports that the back end, the server or its policy does not permit Store.Copy.
+	ErrCopyUnsupported = errors.New("object store refuses a server-side copy")
 	// ErrUnsafeLifecycle reports a lifecycle rule that would take objects of the cluster away.
 	ErrUnsafeLifecycle = errors.New("the bucket's lifecycle configuration would destroy the cluster (exclude the prefix from the rule, or choose another prefix)")
 	// ErrNotDurable reports a server that acknowledges a write before it is on the disk, unless its operator has prevented that.

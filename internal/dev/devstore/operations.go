@@ -56,6 +56,8 @@ func (s *Server) prepareAction(request s3Request) action {
 		return prepareGet(bucket, request)
 	case request.operation == operationGetSettings:
 		return prepareGetSettings(s.faults.Load().BucketSettings, request)
+	case request.operation == operationCopy:
+		return prepareCopy(bucket, request, s.faults.Load().DateOffset)
 	case request.operation == operationList:
 		return prepareList(bucket, request)
 	case request.operation == operationDelete && request.key == "":

@@ -47,6 +47,7 @@ const (
 	operationGet          operation = "get"
 	operationPut          operation = "put"
 	operationCreate       operation = "create"
+	operationCopy         operation = "copy"
 	operationList         operation = "list"
 	operationDelete       operation = "delete"
 	operationCreateBucket operation = "create_bucket"
@@ -55,7 +56,7 @@ const (
 )
 
 func (o operation) isMutation() bool {
-	return o == operationPut || o == operationCreate || o == operationDelete
+	return o == operationPut || o == operationCreate || o == operationCopy || o == operationDelete
 }
 
 // s3Request is a path-style S3 request.
@@ -94,6 +95,8 @@ func (r s3Request) classify() operation {
 		return operationGetSettings
 	case r.key == "" && r.Method == http.MethodPost && query.Has("delete"):
 		return operationDelete
+	case isOverwrite && len(query) == 0 && isPlainCopy(r.Header):
+		return operationCopy
 	case r.key == "" || !isPlain:
 		return operationUnsupported
 	case r.Method == http.MethodGet, r.Method == http.MethodHead:

@@ -124,6 +124,21 @@ func (s Store) Put(ctx context.Context, key string, body []byte) error {
 	return s.Do(ctx, key, func(ctx context.Context) error { return s.Store.Put(ctx, key, body) })
 }
 
+// Copy copies an object within the store. It may also return objectstore.ErrCopyUnsupported, or ErrUnreadable
+// if the copy keeps failing while the store is available. After either, the caller must upload the content.
+func (s Store) Copy(ctx context.Context, sourceKey, targetKey string) error {
+	var unsupported error
+	s.CountsAnyFailure = true
+	err := s.DoRead(ctx, sourceKey, func(ctx context.Context) error {
+		err := s.Store.Copy(ctx, sourceKey, targetKey)
+		if errors.Is(err, objectstore.ErrCopyUnsupported) {
+			unsupported, err = err, nil
+		}
+		return err
+	})
+	return cmp.Or(err, unsupported)
+}
+
 // List returns the first limit objects under prefix, or all if limit is 0.
 func (s Store) List(ctx context.Context, prefix string, limit int) (objects []objectstore.ObjectInfo, err error) {
 	err = s.Do(ctx, prefix, func(ctx context.Context) error {

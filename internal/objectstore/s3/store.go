@@ -35,7 +35,7 @@ func (b *backend) Location() objectstore.Location { return b.location }
 
 // Capabilities implements objectstore.Backend.
 func (*backend) Capabilities() objectstore.Capabilities {
-	return objectstore.Capabilities{HasOrderedListing: true, MaxKeysPerPage: maxKeysPerRequest, MaxKeysPerDelete: maxKeysPerRequest}
+	return objectstore.Capabilities{HasOrderedListing: true, HasCopy: true, MaxKeysPerPage: maxKeysPerRequest, MaxKeysPerDelete: maxKeysPerRequest}
 }
 
 // CloseConnections implements objectstore.Backend.

@@ -19,6 +19,7 @@ const (
 	OperationGet          Operation = "get"
 	OperationPut          Operation = "put"
 	OperationCreate       Operation = "create"
+	OperationCopy         Operation = "copy"
 	OperationList         Operation = "list"
 	OperationDelete       Operation = "delete"
 	OperationGetSettings  Operation = "get_settings"
@@ -53,7 +54,7 @@ func (m *Meter) MeasureRequest(operation Operation, send func() error) error {
 	switch operation {
 	case OperationGet:
 		m.getCount.Add(1)
-	case OperationPut, OperationCreate, OperationList:
+	case OperationPut, OperationCreate, OperationCopy, OperationList:
 		m.putCount.Add(1)
 	}
 	startTime := time.Now()

@@ -41,20 +41,21 @@ type backendFixture struct {
 // RunBackendChecks runs StoreChecks, the checks of Admin and those of faulty gateways as subtests.
 func RunBackendChecks(t *testing.T, server Server) {
 	checks := map[string]func(backendFixture, *testing.T){
-		"PrefixIsolation":   backendFixture.checkPrefixIsolation,
-		"MissingBucket":     backendFixture.checkMissingBucket,
-		"OpenParent":        backendFixture.checkOpenParent,
-		"Replace":           backendFixture.checkReplace,
-		"SelfTest":          backendFixture.checkSelfTest,
-		"DateOfLostRace":    backendFixture.checkDateOfLostRace,
-		"RequestCounts":     backendFixture.checkRequestCounts,
-		"CloseConnections":  backendFixture.checkCloseConnections,
-		"ForeignError":      backendFixture.checkForeignError,
-		"ForeignSuccess":    backendFixture.checkForeignSuccess,
-		"LostResponse":      backendFixture.checkLostResponse,
-		"ShortPages":        backendFixture.checkShortPages,
-		"CorruptUpload":     backendFixture.checkCorruptUpload,
-		"TruncatedResponse": backendFixture.checkTruncatedResponse,
+		"PrefixIsolation":     backendFixture.checkPrefixIsolation,
+		"MissingBucket":       backendFixture.checkMissingBucket,
+		"OpenParent":          backendFixture.checkOpenParent,
+		"Replace":             backendFixture.checkReplace,
+		"SelfTest":            backendFixture.checkSelfTest,
+		"DateOfLostRace":      backendFixture.checkDateOfLostRace,
+		"RequestCounts":       backendFixture.checkRequestCounts,
+		"CloseConnections":    backendFixture.checkCloseConnections,
+		"ForeignError":        backendFixture.checkForeignError,
+		"ForeignSuccess":      backendFixture.checkForeignSuccess,
+		"ForeignCopyResponse": backendFixture.checkForeignCopyResponse,
+		"LostResponse":        backendFixture.checkLostResponse,
+		"ShortPages":          backendFixture.checkShortPages,
+		"CorruptUpload":       backendFixture.checkCorruptUpload,
+		"TruncatedResponse":   backendFixture.checkTruncatedResponse,
 	}
 	for name, check := range StoreChecks {
 		checks[name] = func(f backendFixture, t *testing.T) { check(f.Subject, t) }

@@ -109,7 +109,7 @@ func runOnSimulatedStore(t *testing.T, name string, defect defect) []string {
 	client := bucket.NewClient(simulation)
 	subject := storetest.Subject{
 		Store: client, Clock: client, Scheduler: simulation, GetStoreTime: bucket.Now,
-		Capabilities: objectstore.Capabilities{HasOrderedListing: true, MaxKeysPerPage: keysPerRequest, MaxKeysPerDelete: keysPerRequest},
+		Capabilities: objectstore.Capabilities{HasOrderedListing: true, HasCopy: true, MaxKeysPerPage: keysPerRequest, MaxKeysPerDelete: keysPerRequest},
 	}
 	if defect != noDefect {
 		subject.Store = defectiveStore{client, defect}

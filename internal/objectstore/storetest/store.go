@@ -35,6 +35,7 @@ type Subject struct {
 
 // StoreChecks holds each check by name. Each needs a Subject of its own.
 var StoreChecks = map[string]func(Subject, require.TestingT){
+	"Copy":          Subject.checkCopy,
 	"PutAndGet":     Subject.checkPutAndGet,
 	"BodyOwnership": Subject.checkBodyOwnership,
 	"GetRange":      Subject.checkGetRange,

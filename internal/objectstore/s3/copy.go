@@ -1,0 +1,30 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/storehttp"
+)
+
+// Copy implements objectstore.Store. S3 sends status 200 before the copy has finished, so only the
+// body tells the result. The SDK converts an error document in such a response to status 500.
+func (b *backend) Copy(ctx context.Context, sourceKey, targetKey string) error {
+	return storehttp.ClassifyCopyError(b.sendRequest(storehttp.OperationCopy, targetKey, func() error {
+		output, err := b.client.CopyObject(ctx, &awss3.CopyObjectInput{
+			Bucket: &b.location.Bucket, Key: b.qualifyKey(targetKey),
+			CopySource:           aws.String(httpbinding.EscapePath(b.location.Bucket+"/"+*b.qualifyKey(sourceKey), false)),
+			ServerSideEncryption: b.encryption, SSEKMSKeyId: b.kmsKeyID,
+		})
+		if err == nil && (output.CopyObjectResult == nil || aws.ToString(output.CopyObjectResult.ETag) == "") {
+			// A server that ignores x-amz-copy-source has stored an empty object, and would do so again.
+			return fmt.Errorf("%w: response lacks a CopyObjectResult with an ETag", objectstore.ErrCopyUnsupported)
+		}
+		return err
+	}))
+}

@@ -1,0 +1,45 @@
+package storetest
+
+import (
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+func (s Subject) checkCopy(t require.TestingT) {
+	const sourceKey, targetKey = "a+b=c@d/source", "e+f/target" // The source needs escaping in a header.
+	body := generateBody(100_000)
+	require.NoError(t, s.Put(s.Context, sourceKey, body))
+	if !s.Capabilities.HasCopy {
+		require.ErrorIs(t, s.Copy(s.Context, sourceKey, targetKey), objectstore.ErrCopyUnsupported)
+		s.requireVacant(t, targetKey)
+		return
+	}
+	require.ErrorIs(t, s.Copy(s.Context, "vacant", targetKey), objectstore.ErrNotFound)
+	s.requireVacant(t, targetKey)
+
+	require.NoError(t, s.Copy(s.Context, sourceKey, targetKey))
+	require.NoError(t, s.Put(s.Context, sourceKey, []byte("second")))
+	s.requireBody(t, targetKey, body)
+
+	require.NoError(t, s.Copy(s.Context, sourceKey, targetKey))
+	require.NoError(t, s.Delete(s.Context, sourceKey))
+	s.requireBody(t, targetKey, []byte("second"))
+}
+
+// checkForeignCopyResponse requires that status 200 alone is not a finished copy.
+func (f backendFixture) checkForeignCopyResponse(t *testing.T) {
+	for _, body := range []string{"", "  \n", "<html>ok</html>", "<CopyObjectResult>", "\n <Error><Code>InternalError</Code></Error>"} {
+		backend := f.openThroughGateway(t, func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) { _, _ = io.WriteString(writer, body) })
+		assertNoAnswer(t, backend.Copy(t.Context(), "source", "target"), body)
+	}
+	backend := f.openThroughGateway(t, func(writer http.ResponseWriter, _ *http.Request, _ http.Handler) {
+		writer.WriteHeader(http.StatusNotImplemented)
+	})
+	assert.ErrorIs(t, backend.Copy(t.Context(), "source", "target"), objectstore.ErrCopyUnsupported)
+}
