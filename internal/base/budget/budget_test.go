@@ -37,6 +37,7 @@ func TestPartsFitInEveryBudget(t *testing.T) {
 		}
 	}
 	require.EqualValues(t, 4<<30, DivideMemory(8<<30, 0).CacheBytes)
+	require.EqualValues(t, 7<<30, DivideMemory(16<<30, 0).CacheBytes)
 	require.EqualValues(t, 16<<30, DivideMemory(24<<30, 16<<30).CacheBytes)
 }
 

@@ -13,8 +13,8 @@ import (
 const (
 	// MinMemoryBytes is the smallest budget.
 	MinMemoryBytes = 256 << 20
-	// maxDefaultCacheBytes holds the heads of 25 million keys.
-	maxDefaultCacheBytes = 4 << 30
+	// maxDefaultCacheBytes holds the heads of 60 million keys.
+	maxDefaultCacheBytes = 7 << 30
 	// minWorkingBytes lets the largest request and the largest value through.
 	minWorkingBytes = 128 << 20
 	// connectionBytes is the memory of a TLS connection and the allowances of its accounts.
@@ -61,7 +61,7 @@ func GetAvailableMemory() (int64, error) {
 // cacheBytes of zero selects the default. Caches that do not fit are reduced.
 func DivideMemory(totalBytes, cacheBytes int64) Memory {
 	processBytes := totalBytes - totalBytes/16 - 48<<20
-	defaultCacheBytes := min(max(totalBytes*3/8-96<<20, totalBytes-4<<30, 32<<20), maxDefaultCacheBytes)
+	defaultCacheBytes := min(max(totalBytes*3/8-96<<20, totalBytes-4<<30, 32<<20), totalBytes/2, maxDefaultCacheBytes)
 	cacheBytes = min(cmp.Or(cacheBytes, defaultCacheBytes), processBytes-max(minWorkingBytes, processBytes/8))
 	// The parts add up to all of workingBytes. No pool fills, because each client
 	// leaves more free than it holds, and that remainder is the garbage collector's headroom.

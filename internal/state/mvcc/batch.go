@@ -342,11 +342,8 @@ func (b *Batch) commit() error {
 			return err
 		}
 	}
-	if counter.needsMerge.Swap(false) {
-		buckets, _ := mergeBuckets(counter.root, counter.removedRevision.Load(), store.limits)
-		counter.replaceBuckets(keyRange{}, buckets)
-		counter.leases.mergeBuckets(counter.root)
-	}
+	counter.advanceMerge()
+	store.heads.keyCount.Store(b.stats.KeyCount)
 	b.deletions = b.queue
 	if err := errors.Join(b.rows.Apply(&b.lateRows, nil), b.rows.Apply(b.metadata, nil), b.rows.Set([]byte{tableState}, encodeState(b.committedState), nil)); err != nil {
 		return err

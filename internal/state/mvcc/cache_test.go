@@ -107,6 +107,7 @@ func TestCreationsSearchNoTableAfterPreload(t *testing.T) {
 func TestHeadCacheEvictsFewKeysBelowItsCapacity(t *testing.T) {
 	cache := newHeadCache(4<<20, 1<<20, 0)
 	keyCount, evictedCount := cache.getMaxHeadCount()*4/5, 0
+	cache.keyCount.Store(int64(keyCount))
 	for index := range keyCount {
 		cache.update(cache.computeFingerprint(formatTestKey(index)), &version{revision: 2, number: 1})
 	}

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 )
 
@@ -19,6 +20,8 @@ type counter struct {
 	unspilled []countChange
 	// eventCount is the number of events recorded since the tree was loaded.
 	eventCount int
+	// mergeCursor is the key from which advanceMerge continues, or nil between two passes.
+	mergeCursor []byte
 
 	// savedRevision and savedEventCount describe the saved tree. They belong to
 	// the collector.
@@ -153,11 +156,37 @@ func getSeparator(lower, upper []byte) []byte {
 	return bytes.Clone(upper[:getCommonLength(lower, upper)+1])
 }
 
-// mergeBuckets merges adjacent small buckets, so that the tree shrinks with the
+// advanceMerge continues a pass over the tree that the collector has requested. A whole pass
+// takes time in proportion to the data, so each Commit does a bounded part of it (invariant I9).
+func (c *counter) advanceMerge() {
+	if c.mergeCursor == nil && !c.needsMerge.Swap(false) {
+		return
+	}
+	// Each bucket costs a map lookup for each tracked lease.
+	const lookupsPerBucket = 32
+	maxCount := max(c.limits.mergeStepBuckets/(1+len(c.leases.tracked)/lookupsPerBucket), 2)
+	first, end := c.root.findBucket(c.mergeCursor)
+	buckets := []bucket{first}
+	for end != nil && len(buckets) < maxCount {
+		var next bucket
+		next, end = c.root.findBucket(end)
+		buckets = append(buckets, next)
+	}
+	merged, _ := mergeBuckets(slices.Clone(buckets), c.removedRevision.Load(), c.limits)
+	if len(merged) < len(buckets) {
+		c.replaceBuckets(keyRange{first.start, end}, merged)
+		c.leases.mergeBuckets(c.root, buckets)
+	}
+	if c.mergeCursor = nil; end != nil {
+		// The last bucket may also take in its successors.
+		c.mergeCursor = append([]byte{}, merged[len(merged)-1].start...)
+	}
+}
+
+// mergeBuckets merges adjacent small buckets in place, so that the tree shrinks with the
 // data, and reports whether it shrank enough to be worth rebuilding. A bucket
 // unchanged since removedRevision has no deleted keys left.
-func mergeBuckets(root *countNode, removedRevision int64, limits *limits) (merged []bucket, hasShrunk bool) {
-	buckets := root.appendBuckets(nil)
+func mergeBuckets(buckets []bucket, removedRevision int64, limits *limits) (merged []bucket, hasShrunk bool) {
 	merged = buckets[:0]
 	for _, b := range buckets {
 		if b.lastChange < removedRevision {
@@ -175,7 +204,7 @@ func mergeBuckets(root *countNode, removedRevision int64, limits *limits) (merge
 // noteRemoval follows the removal of all obsolete rows below revision. It runs on the collector.
 func (c *counter) noteRemoval(root *countNode, revision int64) {
 	c.removedRevision.Store(revision)
-	_, hasShrunk := mergeBuckets(root, revision, c.limits)
+	_, hasShrunk := mergeBuckets(root.appendBuckets(nil), revision, c.limits)
 	c.needsMerge.Store(hasShrunk)
 }
 
@@ -186,7 +215,7 @@ func (s *Store) saveCounts(current *snapshot) error {
 	if current.eventCount-c.savedEventCount < s.limits.maxUnsavedEvents && stats.CompactedRevision <= c.savedRevision+1 {
 		return nil
 	}
-	buckets, hasShrunk := mergeBuckets(current.counts, c.removedRevision.Load(), s.limits)
+	buckets, hasShrunk := mergeBuckets(current.counts.appendBuckets(nil), c.removedRevision.Load(), s.limits)
 	c.needsMerge.Store(hasShrunk)
 	row := s.database.NewBatch()
 	defer row.Close()

@@ -16,8 +16,8 @@ import (
 const (
 	// DefaultCacheSize is the default of Options.CacheSize.
 	DefaultCacheSize = 4 << 30
-	// headCachePercent of the default CacheSize holds 25 million heads. What
-	// these three leave goes to Pebble's blocks and memtables.
+	// Heads take memory from the values if the keys need more than headCachePercent.
+	// What these three leave goes to Pebble's blocks and memtables.
 	headCachePercent    = 40
 	valueCachePercent   = 30
 	keyListCachePercent = 5
@@ -48,6 +48,8 @@ type limits struct {
 	pacingBytes int64
 	// bucketWeight is the size of a bucket after a split. It splits at twice that.
 	bucketWeight int64
+	// mergeStepBuckets is the number of buckets that one Commit examines for a merge.
+	mergeStepBuckets int
 	// trackedLeaseKeys is the number of keys from which leaseCounter tracks a lease.
 	trackedLeaseKeys int64
 	// scanWeight is the largest range that is counted by a scan at an old revision.
@@ -70,20 +72,22 @@ type limits struct {
 	compactionThreshold int
 	// minRewriteAge is the age from which a blob file may be rewritten to reclaim space.
 	minRewriteAge time.Duration
+	// blobMergeDepth is the number of flushes whose values a compaction merges, at least.
+	blobMergeDepth int
 }
 
 var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
 	bucketWeight: 256, trackedLeaseKeys: 4096, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 4096, minSortedRows: 256, compactionThreshold: 16,
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
-	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64,
+	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64, mergeStepBuckets: 256, blobMergeDepth: 256,
 }
 
 var deterministicLimits = limits{
 	defaultCacheSize: 1 << 20, spillBytes: 16 << 10, chunkBytes: 256, pacingBytes: 128 << 10,
 	bucketWeight: 4, trackedLeaseKeys: 3, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4, minSortedRows: 4, compactionThreshold: 8,
 	minIndexSteps: 4, maxIndexSteps: 64, maxLogEntries: 64, fileBufferBytes: 256,
-	preloadStepKeys: 16, hashTaskBuckets: 2, maxMetadataBytes: 512 << 20, maxSkippedKeys: 3,
+	preloadStepKeys: 16, hashTaskBuckets: 2, maxMetadataBytes: 512 << 20, maxSkippedKeys: 3, mergeStepBuckets: 8, blobMergeDepth: 8,
 }
 
 // getCompactionConcurrency leaves half of the processors to requests, because a compaction keeps one until the
@@ -150,10 +154,9 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled:     true,
-			MinimumSize: 64,
-			// Values are rewritten only to reclaim space, never for locality.
-			MaxBlobReferenceDepth: math.MaxInt32,
+			Enabled:               true,
+			MinimumSize:           64,
+			MaxBlobReferenceDepth: s.getMaxBlobReferenceDepth(),
 			RewriteMinimumAge:     s.limits.minRewriteAge,
 			TargetGarbageRatio:    0.25,
 		}
@@ -217,6 +220,7 @@ func (s *Store) flushMemtables() error {
 			err = s.cacheLocations(<-s.flushedTables)
 		}
 		if err == nil && s.database.Metrics().Levels[0].Sublevels >= maxDeterministicSublevels {
+			s.checkBlobFileCount()
 			err = s.database.Compact(context.Background(), []byte{0x00}, []byte{0xFF}, false)
 		}
 		s.database.TestOnlyWaitForCleaning()

@@ -58,17 +58,19 @@ type headCache struct {
 	salt   [16]byte
 	shards []headShard
 	// shardSets repeats the sets of each shard for prefetchSlot, which takes no mutex.
-	shardSets   []atomic.Pointer[[]headSet]
-	maxSetCount int
+	shardSets []atomic.Pointer[[]headSet]
+	sizing    headSizing
 	// isPreloaded is set once each key that has a row is cached, or its primary set has hasLoss.
 	isPreloaded atomic.Bool
 	_           [64]byte // Keeps updateCount off the cache line of the fields above.
 	updateCount atomic.Uint64
+	// keyCount is the number of live keys in the store.
+	keyCount atomic.Int64
 }
 
 type headShard struct {
 	mutex sync.Mutex
-	// sets doubles, up to maxSetCount, when half of the slots are occupied.
+	// sets grows, and values shrinks, as headSizing selects.
 	sets                 []headSet
 	index, occupiedCount int
 	values               valueRing
@@ -101,20 +103,20 @@ type headSlot struct {
 	setHash, subrevision, number, valueSize uint32
 }
 
-// newHeadCache starts with room for keyCount heads, within headBytes.
+// newHeadCache starts with room for keyCount heads, if headSizing allows it.
 func newHeadCache(headBytes, valueBytes, keyCount int64) *headCache {
-	shardCount := min(max(valueBytes/minShardSize, 1), maxShardCount)
+	sizing := newHeadSizing(headBytes, valueBytes)
 	cache := &headCache{
-		shards:      make([]headShard, shardCount),
-		shardSets:   make([]atomic.Pointer[[]headSet], shardCount),
-		maxSetCount: max(int(headBytes/shardCount)/int(unsafe.Sizeof(headSet{})), 1),
+		shards:    make([]headShard, sizing.shardCount),
+		shardSets: make([]atomic.Pointer[[]headSet], sizing.shardCount),
+		sizing:    sizing,
 	}
-	setCount := min(int(3*keyCount/shardCount/slotsPerSet)+1, cache.maxSetCount)
+	cache.keyCount.Store(keyCount)
 	var allocations sync.WaitGroup
 	for index := range cache.shards {
 		allocations.Go(func() {
-			shard := &cache.shards[index]
-			shard.sets, shard.values = make([]headSet, setCount), valueRing{unitCount: uint64(valueBytes / shardCount / ringUnit)}
+			shard, setCount := &cache.shards[index], sizing.selectInitialSetCount(index, keyCount)
+			shard.sets, shard.values = make([]headSet, setCount), valueRing{unitCount: sizing.getValueUnitCount(setCount)}
 			// A fresh page that is read before it is written faults twice, and the
 			// second fault interrupts every core.
 			clear(shard.sets)
@@ -129,7 +131,9 @@ func newHeadCache(headBytes, valueBytes, keyCount int64) *headCache {
 // randomizeSalt requires an empty cache.
 func (c *headCache) randomizeSalt() { rand.Read(c.salt[:]) } //nolint:forbidigo // A deterministic store keeps the zero salt.
 
-func (c *headCache) getMaxHeadCount() int { return len(c.shards) * c.maxSetCount * slotsPerSet }
+func (c *headCache) getMaxHeadCount() int {
+	return len(c.shards) * c.sizing.getMaxSetCount() * slotsPerSet
+}
 
 func (c *headCache) computeFingerprint(key []byte) fingerprint {
 	var buffer [256]byte
@@ -334,22 +338,27 @@ func (s *headShard) recordLoss(setHash uint32) { s.getSet(setHash, 0).hasLoss = 
 
 // insertSlot requires the key of slot to be absent.
 func (c *headCache) insertSlot(shard *headShard, tag uint16, slot headSlot) *headSlot {
-	if shard.occupiedCount*2 >= len(shard.sets)*slotsPerSet && len(shard.sets) < c.maxSetCount {
-		c.growSets(shard)
+	if setCount := c.sizing.selectSetCount(shard, c.keyCount.Load()); setCount > len(shard.sets) {
+		c.growSets(shard, setCount)
 	}
-	set, index := shard.chooseSlot(slot.setHash)
+	return shard.storeSlot(tag, slot)
+}
+
+func (s *headShard) storeSlot(tag uint16, slot headSlot) *headSlot {
+	set, index := s.chooseSlot(slot.setHash)
 	if set.tags[index] == 0 {
-		shard.occupiedCount++
+		s.occupiedCount++
 	} else if evicted := &set.slots[index]; evicted.revision != 0 {
-		shard.recordLoss(evicted.setHash)
+		s.recordLoss(evicted.setHash)
 	}
 	set.tags[index], set.slots[index] = tag, slot
 	return &set.slots[index]
 }
 
-func (c *headCache) growSets(shard *headShard) {
+func (c *headCache) growSets(shard *headShard, setCount int) {
 	oldSets, updateCount := shard.sets, c.updateCount.Load()
-	shard.sets, shard.occupiedCount = make([]headSet, min(2*len(oldSets), c.maxSetCount)), 0
+	shard.sets, shard.occupiedCount = make([]headSet, setCount), 0
+	shard.values.resize(c.sizing.getValueUnitCount(setCount))
 	c.shardSets[shard.index].Store(new(shard.sets))
 	for index := range shard.sets {
 		shard.sets[index].lastUpdate = updateCount
@@ -362,7 +371,7 @@ func (c *headCache) growSets(shard *headShard) {
 		}
 		for index, tag := range &set.tags {
 			if tag != 0 {
-				c.insertSlot(shard, tag, set.slots[index])
+				shard.storeSlot(tag, set.slots[index])
 			}
 		}
 	}

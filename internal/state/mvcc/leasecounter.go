@@ -119,14 +119,15 @@ func (c *leaseCounter) clearBuckets(root *countNode, keys keyRange) {
 	}
 }
 
-// mergeBuckets follows a merge that resulted in root.
-func (c *leaseCounter) mergeBuckets(root *countNode) {
-	for lease, counts := range c.tracked {
-		merged := bucketCounts{}
-		for start, count := range counts {
-			found, _ := root.findBucket([]byte(start))
-			merged.add(found.start, count)
+// mergeBuckets follows a merge of oldBuckets that resulted in root.
+func (c *leaseCounter) mergeBuckets(root *countNode, oldBuckets []bucket) {
+	for _, old := range oldBuckets {
+		merged, _ := root.findBucket(old.start)
+		for _, counts := range c.tracked {
+			if count, exists := counts[string(old.start)]; exists {
+				delete(counts, string(old.start))
+				counts.add(merged.start, count)
+			}
 		}
-		c.tracked[lease] = merged
 	}
 }

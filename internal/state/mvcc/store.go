@@ -40,6 +40,9 @@ type Store struct {
 	// uncheckedBytes counts the bytes applied since paceWrites last checked the backlog.
 	uncheckedBytes atomic.Int64
 
+	// needsBlobMerge is the last result of checkBlobFileCount.
+	needsBlobMerge atomic.Bool
+
 	// collectorCursor is a key below which the event log is empty.
 	collectorCursor   []byte
 	collectorWakeup   chan struct{}

@@ -146,8 +146,14 @@ func TestCountTreeShrinksAfterDeletion(t *testing.T) {
 	require.Greater(t, len(store.counter.root.appendBuckets(nil)), 400, "a merged bucket would hold all rows that the collector has yet to remove")
 	_, err = store.collectGarbage(10_000)
 	require.NoError(t, err)
-	putKeys(t, store, 0, 1)
-	require.Less(t, len(store.counter.root.appendBuckets(nil)), 5)
+	bucketCount, stepCount := len(store.counter.root.appendBuckets(nil)), store.limits.mergeStepBuckets
+	for range bucketCount/(stepCount-1) + 1 {
+		putKeys(t, store, 0, 1)
+		previousCount := bucketCount
+		bucketCount = len(store.counter.root.appendBuckets(nil))
+		require.Less(t, previousCount-bucketCount, stepCount, "buckets merged by one Commit")
+	}
+	require.Less(t, bucketCount, 5)
 }
 
 func TestPagingAtFixedRevisionDuringWrites(t *testing.T) {

@@ -24,6 +24,13 @@ type valueRing struct {
 	unitCount, nextOffset uint64
 }
 
+// resize evicts all values, unless the ring already has unitCount units.
+func (r *valueRing) resize(unitCount uint64) {
+	if unitCount != r.unitCount {
+		*r = valueRing{unitCount: unitCount, nextOffset: r.nextOffset + unitCount}
+	}
+}
+
 func (r *valueRing) isIntact(a ringAllocation) bool {
 	return a.getCapacity() != 0 && r.nextOffset-a.getOffset() <= r.unitCount
 }

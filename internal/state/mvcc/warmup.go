@@ -53,14 +53,14 @@ func (s *Store) warmCaches() error {
 
 // readTablesAhead brings the index into the page cache with large reads. Block by block, the preload
 // and the lookups before its end would need more operations than a small disk allows in minutes.
-// It reads as many bytes as the head cache has, of which the index of its keys takes about half.
+// It reads as many bytes as the head cache can have, of which the index of its keys takes about half.
 func (s *Store) readTablesAhead() (err error) {
 	current, pin, err := pinVersion(s.database, s.database.DebugCurrentVersion)
 	if err != nil {
 		return err
 	}
 	defer closeIterator(pin, &err)
-	buffer, remainingBytes := make([]byte, readAheadBytes), s.options.CacheSize*headCachePercent/100
+	buffer, remainingBytes := make([]byte, readAheadBytes), s.heads.sizing.getMaxHeadBytes()
 	for level := range current.Levels {
 		for table := range current.Levels[level].All() {
 			file, err := s.options.FS.Open(s.formatTablePath(table.TableBacking.DiskFileNum))
@@ -149,6 +149,7 @@ func (s *Store) runLocator() {
 		select {
 		case tables := <-s.flushedTables:
 			_ = s.fail(s.cacheLocations(tables)) // The failure is reported through Err.
+			s.checkBlobFileCount()
 		case <-s.closing:
 			return
 		}
