@@ -155,7 +155,8 @@ func newSeedUpload(options Options, reserved *reservedStore, machine *state.Mach
 		Scheduler: scheduler.System{}, Logger: options.Logger, FS: vfs.Default, Directory: filepath.Join(options.Directory, "checkpoint"),
 		Repository:    checkpoint.NewRepository(scheduler.System{}, store, options.Store, options.Identity.ClusterID, options.Logger),
 		WriteSnapshot: machine.Checkpoint, GetRevisionAndDate: machine.GetManifestBounds,
-		ValidateFile: func(path string) error { return mvcc.ValidateFile(vfs.Default, path) },
+		ValidateFile:    func(path string) error { return mvcc.ValidateFile(vfs.Default, path) },
+		FindIndexOffset: func(path string) (int64, error) { return mvcc.FindBlobIndexOffset(vfs.Default, path) },
 	})}
 	upload.checkpoint.SetKeyTag(reserved.keyTag)
 	return upload

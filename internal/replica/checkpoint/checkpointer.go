@@ -53,6 +53,8 @@ type Config struct {
 	GetRevisionAndDate func() (revision, date int64)
 	// ValidateFile checks the internal checksums of an immutable database file.
 	ValidateFile func(path string) error
+	// FindIndexOffset returns the start of UnitTable.Index in a blob file. Without it, no file gets a unit table.
+	FindIndexOffset func(path string) (int64, error)
 	// GetPeerIDs returns the other members that appear to serve.
 	GetPeerIDs       func() []uint64
 	IsStoreReachable func() bool

@@ -26,11 +26,11 @@ const seedConcurrency = 16
 type SeedUpload struct {
 	transfer upload
 	manifest Manifest
-	// stagedFiles holds, by name, the immutable files that are in the bucket.
+	// stagedFiles holds, by name, the immutable files and unit tables that are in the bucket.
 	stagedFiles map[string]File
 }
 
-// NewSeedUpload uses only the Scheduler, Repository, Logger, FS, Directory, WriteSnapshot, GetRevisionAndDate and ValidateFile of config.
+// NewSeedUpload uses only the Scheduler, Repository, Logger, FS, Directory, WriteSnapshot, GetRevisionAndDate, ValidateFile and FindIndexOffset of config.
 func NewSeedUpload(config Config) *SeedUpload {
 	config.Policy = config.applyDefaults()
 	return &SeedUpload{stagedFiles: map[string]File{}, transfer: upload{
@@ -69,22 +69,31 @@ func (s *SeedUpload) Stage(ctx context.Context) (err error) {
 	}
 	previousFiles := s.stagedFiles
 	s.stagedFiles = indexFiles(s.manifest.Files)
-	maps.DeleteFunc(s.stagedFiles, func(name string, _ File) bool { return !isImmutable(name) })
+	maps.DeleteFunc(s.stagedFiles, func(name string, _ File) bool { return !isImmutable(name) && !IsUnitTable(name) })
 	return s.deleteObsoleteFiles(ctx, previousFiles)
 }
 
 // storeFiles completes the manifest's files of one kind.
 func (s *SeedUpload) storeFiles(ctx context.Context, areImmutable bool) error {
 	config, files := s.transfer.config, s.manifest.Files
-	return scheduler.ForEach(ctx, config.Scheduler, len(files), seedConcurrency, func(ctx context.Context, index int) (err error) {
+	unitTables := make([]File, len(files))
+	err := scheduler.ForEach(ctx, config.Scheduler, len(files), seedConcurrency, func(ctx context.Context, index int) (err error) {
 		name := files[index].Name
+		if IsUnitTable(name) || isImmutable(name) != areImmutable {
+			return nil
+		}
 		if staged, isStaged := s.stagedFiles[name]; isStaged {
-			files[index] = staged
-		} else if isImmutable(name) == areImmutable {
-			files[index], err = s.transfer.storeFile(ctx, config.FS.PathJoin(config.Directory, name), SeedID)
+			files[index], unitTables[index] = staged, s.stagedFiles[staged.FormatUnitTableName()]
+			return nil
+		}
+		path := config.FS.PathJoin(config.Directory, name)
+		if files[index], err = s.transfer.storeFile(ctx, path, SeedID); err == nil {
+			unitTables[index], err = s.transfer.storeUnitTable(ctx, path, files[index], SeedID)
 		}
 		return err
 	})
+	s.manifest.Files = mergeUnitTables(files, unitTables)
+	return err
 }
 
 // deleteObsoleteFiles deletes those of previousFiles that the database has compacted away.

@@ -115,6 +115,7 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 		return Manifest{}, err
 	}
 	manifest.Files = make([]File, len(names))
+	unitTables := make([]File, len(names))
 	err = scheduler.ForEach(ctx, u.config.Scheduler, len(names), uploadConcurrency, func(ctx context.Context, index int) (err error) {
 		path := fs.PathJoin(directory, names[index])
 		if manifest.Files[index], err = u.storeFile(ctx, path, pending.ID); err != nil {
@@ -123,11 +124,15 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 		if expected, isMutable := u.mutableChecksums[names[index]]; isMutable && !slices.Equal(expected, manifest.Files[index].Checksums) {
 			return fmt.Errorf("%s has changed on the disk since the snapshot", path)
 		}
+		if unitTables[index], err = u.storeUnitTable(ctx, path, manifest.Files[index], pending.ID); err != nil {
+			return err
+		}
 		return fs.Remove(path) // The hard link would keep a compacted file on the disk.
 	})
 	if err != nil {
 		return Manifest{}, err
 	}
+	manifest.Files = mergeUnitTables(manifest.Files, unitTables)
 	return manifest, u.config.Repository.writeManifest(ctx, u.writeObject, formatManifestKey(pending.ID), manifest)
 }
 

@@ -44,6 +44,15 @@ func validateValueBlocks(table *sstable.Reader) error {
 	return nil
 }
 
+// FindBlobIndexOffset returns the end of the last block of values in a *.blob file. Its index and footer follow.
+func FindBlobIndexOffset(fs vfs.FS, path string) (int64, error) {
+	blobs, err := openBlobFile(fs, path)
+	if err != nil {
+		return 0, err
+	}
+	return int64(blobs.index.boundaries[blobs.index.getBlockCount()]), blobs.file.Close()
+}
+
 func validateBlobFile(fs vfs.FS, path string) error {
 	blobs, err := openBlobFile(fs, path)
 	if err != nil {
