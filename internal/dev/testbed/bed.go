@@ -56,11 +56,7 @@ type bed struct {
 
 // run builds the bed, reports the result of each scale and each fault, and removes the bed.
 func (b *bed) run(ctx context.Context, report func(result) error, reportRecovery func(recoveryResult) error) (err error) {
-	defer func() {
-		for _, cleanUp := range slices.Backward(b.cleanups) {
-			err = errors.Join(err, cleanUp())
-		}
-	}()
+	defer func() { err = errors.Join(err, b.runCleanups()) }()
 	b.servers = map[string]*devcluster.Process{}
 	injectFaults := func(ctx context.Context, isAfterPreload bool) error {
 		for _, fault := range b.faults {
@@ -100,6 +96,13 @@ func (b *bed) run(ctx context.Context, report func(result) error, reportRecovery
 }
 
 func (b *bed) addCleanup(cleanUp func() error) { b.cleanups = append(b.cleanups, cleanUp) }
+
+func (b *bed) runCleanups() (err error) {
+	for _, cleanUp := range slices.Backward(b.cleanups) {
+		err = errors.Join(err, cleanUp())
+	}
+	return err
+}
 
 func (b *bed) getStoreDirectory() string { return filepath.Join(b.directory, "store") }
 

@@ -1,7 +1,8 @@
 //go:build linux
 
 // Command testbed measures one member's share of a multiple of the reference
-// load on a kernel network. Run it as root; docs/benchmarking.md describes it.
+// load on a kernel network. `testbed congestion` measures the recovery of a whole
+// cluster on capped links. Run it as root; docs/benchmarking.md describes it.
 package main
 
 import (
@@ -21,9 +22,12 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	var err error
-	if len(os.Args) > 1 && os.Args[1] == logOnlyCommand {
+	switch {
+	case len(os.Args) > 1 && os.Args[1] == logOnlyCommand:
 		err = runLogOnlyMember(ctx, os.Args[2:])
-	} else {
+	case len(os.Args) > 1 && os.Args[1] == congestionCommand:
+		err = runCongestionCommand(ctx, os.Args[2:])
+	default:
 		err = runCommand(ctx, os.Args[1:])
 	}
 	stop()
@@ -33,11 +37,16 @@ func main() {
 	}
 }
 
-func runCommand(ctx context.Context, arguments []string) (err error) {
+func runCommand(ctx context.Context, arguments []string) error {
 	o, err := parseOptions(arguments)
 	if err != nil {
 		return err
 	}
+	return runInNamespaces(ctx, &o, func(directory string) error { return runRounds(ctx, o, directory) })
+}
+
+// runInNamespaces sets the default paths of o, and calls run with a temporary directory.
+func runInNamespaces(ctx context.Context, o *options, run func(directory string) error) (err error) {
 	if err := enterNamespaces(); err != nil {
 		return err
 	}
@@ -58,7 +67,7 @@ func runCommand(ctx context.Context, arguments []string) (err error) {
 	if len(o.members) == 0 {
 		o.members = []string{o.tool}
 	}
-	return runRounds(ctx, o, directory)
+	return run(directory)
 }
 
 // runRounds alternates the members. Each gets a new cluster in each round.

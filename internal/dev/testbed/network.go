@@ -57,18 +57,23 @@ func enterNamespaces() error {
 	return syscall.Exec(unshare, slices.Concat([]string{unshare, "--net", "--mount", self}, os.Args[1:]), append(environment, namespaceVariable+"=1"))
 }
 
-// createNetwork returns the command prefix that runs a program in the member's namespace.
-func (b *bed) createNetwork(ctx context.Context) (prefix []string, err error) {
+// createNamespace returns the ID of a process in a new network namespace.
+func (b *bed) createNamespace(ctx context.Context) (pid string, err error) {
 	holder, err := b.startProcess("namespace", "", "unshare", "--net", "sleep", "infinity")
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	pid := strconv.Itoa(holder.PID())
-	err = b.waitUntil(ctx, "the member's network namespace exists", time.Minute, func() bool {
+	pid = strconv.Itoa(holder.PID())
+	return pid, b.waitUntil(ctx, "the member's network namespace exists", time.Minute, func() bool {
 		own, _ := os.Readlink("/proc/self/ns/net")
 		other, err := os.Readlink("/proc/" + pid + "/ns/net")
 		return err == nil && other != own
 	})
+}
+
+// createNetwork returns the command prefix that runs a program in the member's namespace.
+func (b *bed) createNetwork(ctx context.Context) (prefix []string, err error) {
+	pid, err := b.createNamespace(ctx)
 	if err != nil {
 		return nil, err
 	}

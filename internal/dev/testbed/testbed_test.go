@@ -143,3 +143,35 @@ func FuzzParsers(f *testing.F) {
 		assert.Equal(t, err == nil, len(cores) > 0)
 	})
 }
+
+func TestCongestionCommandMeasuresCappedCluster(t *testing.T) {
+	t.Parallel()
+	if output, err := exec.Command("unshare", "--net", "--mount", "sh", "-ec",
+		"ip link add type bridge; tc qdisc add dev lo root tbf rate 1mbit burst 9k latency 9ms").CombinedOutput(); err != nil {
+		t.Skipf("the test bed needs root, unshare, ip and tc: %v: %s", err, output)
+	}
+	executable, outputDirectory := filepath.Join(t.TempDir(), "testbed"), t.TempDir()
+	require.NoError(t, runProgram(t.Context(), "go", "build", "-buildvcs=false", "-o", executable, "."))
+	output, err := exec.CommandContext(t.Context(), executable, congestionCommand, "--tool", testtool.BuildTailrace(t), "--output-dir", outputDirectory,
+		"--cluster-size", "1", "--clients", "2", "--link-mbps", "8", "--log-rate", "100kB", "--triggers", "burst", "--burst-factor", "50", "--duration", "1s").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+
+	encoded, err := os.ReadFile(filepath.Join(outputDirectory, "results.json"))
+	require.NoError(t, err)
+	var results []congestionResult
+	require.NoError(t, json.Unmarshal(encoded, &results))
+	require.Len(t, results, 1)
+	assert.Positive(t, results[0].CommitRate)
+	assert.Less(t, results[0].CommitRate, 1.2e6, "of 5 MB/s, the link carries 1 MB/s")
+	assert.GreaterOrEqual(t, results[0].NormalWriteP99, int64(20), "a write includes a store request")
+}
+
+func TestBadCongestionOptionsAreRefused(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"--cluster-size 0": "--cluster-size is 0", "--link-mbps NaN": "must be positive", "--duration 0s": "at least 1s",
+		"--client java": "--client is", "--triggers burst,pause": "--triggers is", "8": "unexpected argument",
+	} {
+		_, _, err := parseCongestionOptions(strings.Fields(arguments))
+		assert.ErrorContains(t, err, expected, arguments)
+	}
+}
