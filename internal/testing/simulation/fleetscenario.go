@@ -9,7 +9,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
-// FirstFleetSeed and all higher seeds have more members than fit into the core of a group.
+// FirstFleetSeed and the further seeds below FirstCappedSeed have more members than fit into the core of a group.
 const FirstFleetSeed = 1_000_000_000
 
 // addFollowers mostly shrinks the core, since a few members then reach every role at a low cost.

@@ -39,6 +39,7 @@ func newMember(w *simulatedCluster, index int) *member {
 func (m *member) start() {
 	m.startCount++
 	m.process = startProcess(m)
+	m.process.store.Link = m.getLink()
 }
 
 // crash ends the process. A power loss also drops all unsynced writes.

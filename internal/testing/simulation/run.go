@@ -106,6 +106,7 @@ func newSimulatedCluster(simulation *simscheduler.Simulation, seed uint64, trace
 	for index := range w.scenario.MemberCount {
 		w.members = append(w.members, newMember(w, index))
 	}
+	w.setLinkRates(w.scenario.LinkRate)
 	w.recorder.tracef("scenario %+v", w.scenario)
 	return w
 }
@@ -123,6 +124,7 @@ func (w *simulatedCluster) runPhases(ctx context.Context) {
 	}
 	w.checkProgress(ctx)
 	w.checkRoles(ctx)
+	w.checkRecoveryFromOverload(ctx)
 	w.checkDurability(ctx)
 	if w.scenario.Mistake.run != nil {
 		w.runMistake(ctx)

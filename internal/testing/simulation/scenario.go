@@ -10,6 +10,7 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -35,6 +36,9 @@ type scenario struct {
 	LatencySigma  float64
 	SplitLatency  bool
 	ListPageSize  int
+
+	// LinkRate applies to each member's link to its peers and the store.
+	LinkRate simlink.Rate
 
 	ClientCount  int
 	KeyCount     int
@@ -128,7 +132,9 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 	} else if s.HasPeers && s.MemberCount > 1 && s.Duration < time.Minute && random.IntN(3) == 0 {
 		s.addBusyReaders(random)
 	}
-	if seed >= FirstFleetSeed {
+	if seed >= FirstCappedSeed {
+		s.capLinks(random)
+	} else if seed >= FirstFleetSeed {
 		s.addFollowers(random)
 	}
 	return s
