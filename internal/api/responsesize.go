@@ -7,18 +7,17 @@ import (
 	"github.com/nilvane/tailrace/internal/state"
 )
 
-// needsResponseCheck reports, at most once, whether the response may exceed what this member can send.
+// needsResponseCheck reports whether the response may exceed what this member can send.
 func (w *asyncWrite) needsResponseCheck() bool {
-	if !w.hasUncheckedReads {
+	if !w.returnsValues {
 		return false
 	}
-	w.hasUncheckedReads = false
 	limitBytes, _ := getResponseLimit(w.Context)
 	return w.server.state.MayExceedResponseSize(&w.proposal, limitBytes)
 }
 
-// proposeAfterResponseCheck refuses a write that would take effect and then lose its response.
-func (w *asyncWrite) proposeAfterResponseCheck() {
+// confirmResponseSize is stageResponseSize.
+func (w *asyncWrite) confirmResponseSize() error {
 	err := w.checkResponseSize()
 	if errors.Is(err, state.ErrResponseTooLarge) {
 		// A refusal is final only on a current state.
@@ -26,12 +25,7 @@ func (w *asyncWrite) proposeAfterResponseCheck() {
 			err = w.checkFirstResponseSize()
 		}
 	}
-	if err == nil {
-		err = w.propose(w.proposal.Identity)
-	}
-	if err != nil {
-		w.finish(nil, err)
-	}
+	return err
 }
 
 // checkFirstResponseSize passes a retry, whose response does not depend on the present state,

@@ -29,22 +29,19 @@ func (c *asyncCall) deferLimitError(proposal *command.Command, err error) error 
 	return nil
 }
 
-// proposeIfRetry refuses a write above the limits only if its request ID has no record. No other such write reaches the log.
-func (w *asyncWrite) proposeIfRetry() {
+// refuseUnlessRetry refuses a write above the limits only if its request ID has no record. No other such write reaches the log.
+func (w *asyncWrite) refuseUnlessRetry() error {
 	w.hasCheckedRecord = true
 	if err := w.server.backend.Barrier(w.Context); err != nil {
-		w.finish(nil, err)
-		return
+		return err
 	}
 	if refusal := validateWrite(w.server.getLimits(), &w.proposal); refusal != nil {
 		if result, isAnswered := w.answerOversizedWrite(w.selectLimitError(refusal)); isAnswered {
 			w.completeAndFinish(result)
-			return
+			return errAnswered
 		}
 	}
-	if err := w.propose(w.proposal.Identity); err != nil {
-		w.finish(nil, err)
-	}
+	return nil
 }
 
 // answerOversizedWrite spends the request ID on an empty transaction before a refusal.

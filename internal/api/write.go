@@ -8,11 +8,10 @@ import (
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
-	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-// asyncWrite takes a valid command through admission, authentication and the log to
+// asyncWrite takes a valid command through admission, each writeStage and the log to
 // its response. Every write of a client takes this path. Apply decides on its permissions.
 type asyncWrite struct {
 	asyncCall
@@ -20,13 +19,11 @@ type asyncWrite struct {
 	resultIndex int
 	// applyCost is its demand at admission.Apply.
 	applyCost int64
-	// isRetry is set for the second proposal of a command whose identity was outdated.
-	isRetry bool
-	// hasUncheckedReads is set until needsResponseCheck has run for a command that returns values.
-	hasUncheckedReads bool
-	// hasCheckedRecord is set once proposeIfRetry has run.
-	hasCheckedRecord bool
-	// returnsValues is set if the response may hold keys, and holdsResponseShare by proposeWithinShare.
+	// A result can send the write back to stageAuthorization and to stageLimits, once each. The
+	// checks of limits and response size are not repeated on the way to firstUnvisitedStage.
+	firstUnvisitedStage               writeStage
+	hasReauthorized, hasCheckedRecord bool
+	// returnsValues is set if the response may hold keys, and holdsResponseShare by stageResponseShare.
 	returnsValues, holdsResponseShare bool
 	// returnsLargeValue is set if the response is expected to exceed smallResponseBytes.
 	returnsLargeValue bool
@@ -50,7 +47,7 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 		if demand = getWriteDemand(proposal); demand[admission.HeavyReads] > 0 {
 			returnedBytes := call.server.estimateReturnedBytes(proposal)
 			demand[admission.HeavyWrites] += returnedBytes
-			w.hasUncheckedReads, w.returnsValues, w.returnsLargeValue = true, true, returnedBytes > 0
+			w.returnsValues, w.returnsLargeValue = true, returnedBytes > 0
 		}
 	}
 	w.applyCost, w.proposal.ClientAddress = demand[admission.Apply], call.server.getRecordedAddress(call.Context, proposal)
@@ -77,39 +74,10 @@ func (w *asyncWrite) finish(result response, err error) {
 	w.asyncCall.finish(result, convertCancellation(err))
 }
 
-func (w *asyncWrite) run() error {
-	if identity, err := w.server.authorizeLocally(w.Context, (*auth.State).CheckUser); err == nil {
-		return w.propose(identity)
-	}
-	go w.proposeAfterAuthorization()
-	return nil
-}
+func (w *asyncWrite) run() error { return w.advanceFrom(stageAuthorization) }
 
-// proposeAfterAuthorization waits for a barrier, because only a decision after one is final.
-func (w *asyncWrite) proposeAfterAuthorization() {
-	identity, err := w.server.authorizeAfterBarrier(w.Context, (*auth.State).CheckUser)
-	if err == nil {
-		err = w.propose(identity)
-	}
-	if err != nil {
-		w.finish(nil, err)
-	}
-}
-
-func (w *asyncWrite) propose(identity auth.Identity) error {
-	if w.proposal.Identity = identity; w.exceedsLimits {
-		w.exceedsLimits = false
-		go w.proposeIfRetry()
-		return nil
-	}
-	if w.annotateProposal(); w.needsResponseCheck() {
-		go w.proposeAfterResponseCheck()
-		return nil
-	}
-	if w.needsResponseShare() {
-		go w.proposeWithinShare()
-		return nil
-	}
+// startProposal is stageProposal.
+func (w *asyncWrite) startProposal() error {
 	if isLargeTxn(w.proposal.Txn) {
 		go w.proposeLargeTxn()
 		return nil
@@ -165,14 +133,14 @@ func (w *asyncWrite) completeAndFinish(result state.Result) {
 }
 
 func (w *asyncWrite) finishResult(result state.Result) {
-	if !w.isRetry && isIdentityOutdated(w.proposal.Identity, result.Err) {
-		w.isRetry = true
-		go w.proposeAfterAuthorization()
+	if !w.hasReauthorized && isIdentityOutdated(w.proposal.Identity, result.Err) {
+		w.hasReauthorized = true
+		go w.waitAndAdvance(stageAuthorization)
 		return
 	}
 	// A member that lagged behind a lowered limit has not spent the request ID yet.
 	if state.IsLimitError(result.Err) && w.proposal.RequestID != "" && !w.hasCheckedRecord {
-		go w.proposeIfRetry()
+		go w.waitAndAdvance(stageLimits)
 		return
 	}
 	answer, err := getResponse[response](convertProvisionalRefusal(w.Context, result))

@@ -32,18 +32,15 @@ func (w *asyncWrite) needsResponseShare() bool {
 	return client.ExcessWriteBytes.Load() > mediumResponseBytes && !client.Responses.IsWithinShare()
 }
 
-// proposeWithinShare keeps its reservation until apply, so that the waiting writes do not all start at once.
-func (w *asyncWrite) proposeWithinShare() {
+// reserveResponseShare keeps its reservation until apply, so that the waiting writes do not all start at once.
+func (w *asyncWrite) reserveResponseShare() error {
 	ctx, cancel := context.WithDeadline(w.Context, w.startedAt.Add(writeLifetime))
 	defer cancel()
 	if budget.GetClient(ctx).ReserveForWrite(ctx, mediumResponseBytes) != nil {
-		w.finish(nil, cmp.Or(w.Err(), errTooManyRequests))
-		return
+		return cmp.Or(w.Err(), errTooManyRequests)
 	}
 	w.holdsResponseShare = true
-	if err := w.propose(w.proposal.Identity); err != nil {
-		w.finish(nil, err)
-	}
+	return nil
 }
 
 // releaseResponseShare must precede any other wait for memory.
