@@ -141,7 +141,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB` (default: up to half of --memory-mib, and at most 4096)")
 	flags.IntVar(&c.PutBudget, "put-budget", c.PutBudget, "PUT `requests` per second for the whole cluster; fewer cost less and add latency")
 	flags.DurationVar(&c.CheckpointInterval, "checkpoint-interval", c.CheckpointInterval, "longest time between checkpoints while the log grows")
-	flags.Int64Var(&c.CheckpointUploadRate, "checkpoint-upload-rate", c.CheckpointUploadRate, "`bytes` per second for uploading a checkpoint, and as many for reading it back")
+	flags.Int64Var(&c.CheckpointUploadRate, "checkpoint-upload-rate", c.CheckpointUploadRate, "most `bytes` per second for uploading a checkpoint, and as many for reading it back")
 	flags.DurationVar(&c.LogRetention, "log-retention", c.LogRetention, "least time that log entries are kept, and how long a silent member holds the log back")
 	flags.DurationVar(&c.LeaseFailoverPeriod, "lease-failover-period", c.LeaseFailoverPeriod, "time beyond its TTL before this member expires a lease that another member renewed last")
 	flags.DurationVar(&c.LeaseReconnectPeriod, "lease-reconnect-period", c.LeaseReconnectPeriod, "time after its start in which this member expires only leases that it renewed; should exceed the clients' reconnect backoff")

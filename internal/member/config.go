@@ -19,8 +19,6 @@ const (
 	minCacheMiB    = 16
 	minMemoryMiB   = budget.MinMemoryBytes >> 20
 	maxSizeMiB     = 1 << 30
-	// minUploadRate lets an upload report progress before another member replaces it.
-	minUploadRate = 1 << 20
 )
 
 // Config holds the settings of a member. The root package describes each field.
@@ -66,8 +64,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--cache-mib must be at least %d and at most %d, not %d", minCacheMiB, maxSizeMiB, c.CacheMiB)
 	case c.Checkpoints.Interval <= 0:
 		return fmt.Errorf("--checkpoint-interval must be positive, not %v", c.Checkpoints.Interval)
-	case c.Checkpoints.UploadRate < minUploadRate:
-		return fmt.Errorf("--checkpoint-upload-rate must be at least %d bytes per second, not %d", minUploadRate, c.Checkpoints.UploadRate)
+	case c.Checkpoints.UploadRate < checkpoint.MinUploadRate:
+		return fmt.Errorf("--checkpoint-upload-rate must be at least %d bytes per second, not %d", checkpoint.MinUploadRate, c.Checkpoints.UploadRate)
 	case c.LogRetention <= 0:
 		return fmt.Errorf("--log-retention must be positive, not %v", c.LogRetention)
 	case c.LeasePeriods.Failover <= 0 || c.LeasePeriods.Failover > maxLeasePeriod:

@@ -70,6 +70,8 @@ type Checkpointer struct {
 	config     Config
 	limiter    rateLimiter
 	localFiles map[string]File
+	// The pacers keep their measurements from one checkpoint to the next.
+	uplink, downlink *linkPacer
 
 	// startTime begins the interval while there is no checkpoint.
 	startTime time.Duration
@@ -87,7 +89,9 @@ func NewCheckpointer(config Config) *Checkpointer {
 	config.Policy = config.applyDefaults()
 	return &Checkpointer{
 		config:     config,
-		limiter:    rateLimiter{scheduler: config.Scheduler, bytesPerSecond: config.UploadRate},
+		limiter:    rateLimiter{scheduler: config.Scheduler},
+		uplink:     newLinkPacer(config.Scheduler),
+		downlink:   newLinkPacer(config.Scheduler),
 		localFiles: indexFiles(config.RestoredFiles),
 	}
 }
@@ -275,7 +279,7 @@ func (c *Checkpointer) uploadAndPublish(ctx context.Context, pending catalog.Che
 	}
 	startTime := c.config.Scheduler.Now()
 	transfer := &upload{config: &c.config, limiter: &c.limiter, localFiles: c.localFiles, progress: progress, writeObject: c.config.Repository.createObject}
-	transfer.isOverdue, c.limiter.bytesPerSecond = c.isOverdue(pending, progress), c.config.computeUploadRate(c.config.Log.GetCatalog())
+	transfer.isOverdue, transfer.uplink, transfer.downlink = c.isOverdue(pending, progress), c.uplink, c.downlink
 	var manifest Manifest
 	group, groupContext := scheduler.NewGroup(ctx, c.config.Scheduler)
 	reportContext, stopReports := c.config.Scheduler.WithCancel(groupContext)

@@ -14,7 +14,7 @@ type Policy struct {
 	// the replay after a restore.
 	LogBytes   int64
 	LogEntries uint64
-	// UploadRate is in bytes a second. Reading back uses as much downstream.
+	// UploadRate is the highest rate, in bytes a second. Reading back uses as much downstream.
 	UploadRate int64
 	// ChunkSize is the size of an object, and so of a burst on the link.
 	ChunkSize int64
@@ -25,8 +25,14 @@ const (
 	DefaultInterval   = 10 * time.Minute
 	DefaultLogBytes   = 256 << 20
 	DefaultLogEntries = 4096
-	DefaultUploadRate = 32 << 20
+	DefaultUploadRate = 512 << 20
 	DefaultChunkSize  = 2 << 20
+)
+
+// An upload exceeds nominalUploadRate only to finish within targetUploadTime.
+const (
+	nominalUploadRate = 32 << 20
+	targetUploadTime  = 30 * time.Second
 )
 
 func (p Policy) applyDefaults() Policy {
@@ -54,7 +60,7 @@ func (p Policy) getStallTimeout() time.Duration {
 const restartTimeoutFactor = 10
 
 func (p Policy) estimateUploadTime(byteCount uint64) time.Duration {
-	return time.Duration(byteCount/uint64(p.UploadRate)) * time.Second
+	return time.Duration(byteCount/uint64(min(p.UploadRate, nominalUploadRate))) * time.Second
 }
 
 // getTakeoverDelay returns how long the member at rank leaves a due checkpoint

@@ -18,15 +18,16 @@ const (
 	maxRateDoublings      = 4
 )
 
-// computeUploadRate doubles the rate for each further failure. A new database shares no
+// computeUploadRate returns the rate that stores missingBytes in targetUploadTime, within UploadRate.
+// It doubles the rate for each further failure. A new database shares no
 // file with a discarded upload, so only a shorter upload can end before the next wipe.
-func (p Policy) computeUploadRate(current catalog.Catalog) int64 {
+func (p Policy) computeUploadRate(current catalog.Catalog, missingBytes int64) int64 {
 	failureCount := current.LastID - min(current.Pending.ID, 1)
 	if count := len(current.Verified); count > 0 {
 		failureCount -= current.Verified[count-1].ID
 	}
 	factor := int64(1) << min(max(failureCount, toleratedFailureCount)-toleratedFailureCount, maxRateDoublings)
-	return min(p.UploadRate, math.MaxInt64/factor) * factor
+	return min(max(missingBytes/int64(targetUploadTime/time.Second), nominalUploadRate), p.UploadRate, math.MaxInt64/factor) * factor
 }
 
 // measureLogAge returns the age of the oldest entry, up to the interval, so that restarts do not postpone the first checkpoint.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +19,8 @@ import (
 )
 
 const (
-	uploadConcurrency = 8
+	// Each file alternates one PUT and one GET, and so moves about ratePerFile bytes a second.
+	minUploadConcurrency, maxUploadConcurrency, ratePerFile = 8, 64, 8 << 20
 	// localReadFactor is how much faster than uploads local checksums may run.
 	localReadFactor = 8
 	// scrubPeriod is the mean number of checkpoints of a lineage between two
@@ -31,29 +31,12 @@ const (
 // ErrLocalDamage reports that a file of the member's own database is corrupt.
 var ErrLocalDamage = errors.New("local database file is damaged")
 
-// rateLimiter spaces transfers evenly. It allows no burst, because a burst is
-// what delays the log's requests on the same link.
-type rateLimiter struct {
-	scheduler      scheduler.Scheduler
-	bytesPerSecond int64
-
-	mutex    sync.Mutex
-	nextTime time.Duration
-}
-
-func (l *rateLimiter) waitFor(ctx context.Context, byteCount int64) error {
-	l.mutex.Lock()
-	now := l.scheduler.Now()
-	delay := max(l.nextTime-now, 0)
-	l.nextTime = now + delay + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond)
-	l.mutex.Unlock()
-	return l.scheduler.Sleep(ctx, delay)
-}
-
 // upload copies one snapshot directory to the bucket.
 type upload struct {
-	config  *Config
-	limiter *rateLimiter
+	config *Config
+	// limiter paces local reads, uplink the PUTs and downlink the GETs.
+	limiter          *rateLimiter
+	uplink, downlink *linkPacer
 	// localFiles holds, by name, files of the open database whose checksums are known.
 	localFiles map[string]File
 	// storedFiles holds, by name, the files of the parent and of progress whose objects all exist.
@@ -114,9 +97,14 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 	if err := u.checkResumedSize(pending.ID, objects, names); err != nil {
 		return Manifest{}, err
 	}
+	rate, err := u.setTargetRate(names)
+	if err != nil {
+		return Manifest{}, err
+	}
+	concurrency := int(min(max(rate/ratePerFile, minUploadConcurrency), maxUploadConcurrency))
 	manifest.Files = make([]File, len(names))
 	unitTables := make([]File, len(names))
-	err = scheduler.ForEach(ctx, u.config.Scheduler, len(names), uploadConcurrency, func(ctx context.Context, index int) (err error) {
+	err = scheduler.ForEach(ctx, u.config.Scheduler, len(names), concurrency, func(ctx context.Context, index int) (err error) {
 		path := fs.PathJoin(directory, names[index])
 		if manifest.Files[index], err = u.storeFile(ctx, path, pending.ID); err != nil {
 			return err
@@ -134,6 +122,25 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 	}
 	manifest.Files = mergeUnitTables(manifest.Files, unitTables)
 	return manifest, u.config.Repository.writeManifest(ctx, u.writeObject, formatManifestKey(pending.ID), manifest)
+}
+
+// setTargetRate selects the rate by the size of those files among names that seem not to be stored.
+func (u *upload) setTargetRate(names []string) (int64, error) {
+	var missingBytes int64
+	for _, name := range names {
+		info, err := u.config.FS.Stat(u.config.FS.PathJoin(u.config.Directory, name))
+		if err != nil {
+			return 0, err
+		}
+		if u.storedFiles[name].Size != info.Size() {
+			missingBytes += info.Size()
+		}
+	}
+	rate := u.config.computeUploadRate(u.config.Log.GetCatalog(), missingBytes)
+	u.limiter.bytesPerSecond = float64(rate)
+	u.uplink.beginUpload(rate)
+	u.downlink.beginUpload(rate)
+	return rate, nil
 }
 
 // readMutableChecksums covers the files that validateFile cannot check, and that are uploaded last.
@@ -221,14 +228,11 @@ func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64
 		if u.isChunkStored(file, index) {
 			return u.paceLocalRead(ctx, chunk)
 		}
-		if err := u.limiter.waitFor(ctx, int64(len(chunk))); err != nil {
-			return err
-		}
-		if err := u.writeChunk(ctx, file.formatChunkKey(index), chunk); err != nil {
+		if err := u.uplink.runTransfer(ctx, int64(len(chunk)), func() error { return u.writeChunk(ctx, file.formatChunkKey(index), chunk) }); err != nil {
 			return err
 		}
 		u.uploadedBytes.Add(int64(len(chunk)))
-		if err := u.config.Repository.readChunk(ctx, file, index, nil); err != nil {
+		if err := u.verifyChunk(ctx, file, index); err != nil {
 			return err
 		}
 		u.progress.addChunk(file, index)
@@ -288,13 +292,15 @@ func (u *upload) isReusable(ctx context.Context, input vfs.File, file File) (boo
 	return err == nil, err
 }
 
+func (u *upload) verifyChunk(ctx context.Context, file File, index int) error {
+	_, length := file.getChunkBounds(index)
+	return u.downlink.runTransfer(ctx, length, func() error { return u.config.Repository.readChunk(ctx, file, index, nil) })
+}
+
 func (u *upload) scrubFile(ctx context.Context, file File) error {
 	for index := range file.countChunks() {
 		_, length := file.getChunkBounds(index)
-		if err := u.limiter.waitFor(ctx, length); err != nil {
-			return err
-		}
-		if err := u.config.Repository.readChunk(ctx, file, index, nil); err != nil {
+		if err := u.verifyChunk(ctx, file, index); err != nil {
 			return err
 		}
 		u.processedBytes.Add(length)
