@@ -16,7 +16,7 @@ import (
 func newStoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "store",
-		Short: "Run the development S3 server alone, with latency and fault injection",
+		Short: "Run the development store alone, for S3, Azure and GCS clients, with latency and fault injection",
 		Args:  cobra.NoArgs,
 	}
 	var options devstore.Options

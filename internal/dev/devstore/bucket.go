@@ -1,7 +1,6 @@
 package devstore
 
 import (
-	"crypto/md5"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -39,9 +38,10 @@ type object struct {
 // unlink until the directory is synced and the index is updated, so no
 // response reveals a change that a power loss could undo.
 type bucket struct {
-	directory string
-	isDurable bool
-	keyLocks  [keyLockCount]sync.RWMutex
+	directory     string
+	isDurable     bool
+	keyLocks      [keyLockCount]sync.RWMutex
+	recentChanges recentChanges
 
 	indexMutex sync.RWMutex
 	index      *btree.BTreeG[object]
@@ -123,6 +123,12 @@ func (b *bucket) hasKey(key string) bool {
 	return b.index.Has(object{key: key})
 }
 
+func (b *bucket) findObject(key string) (found object, exists bool) {
+	b.indexMutex.RLock()
+	defer b.indexMutex.RUnlock()
+	return b.index.Get(object{key: key})
+}
+
 func (b *bucket) getUsage() (objectCount, byteCount int64) {
 	b.indexMutex.RLock()
 	defer b.indexMutex.RUnlock()
@@ -159,35 +165,12 @@ func (b *bucket) stageUpload(key string, body io.Reader) (upload, error) {
 	return staged, err
 }
 
-// checkETag accepts any object if expectedETag is empty. The caller holds the lock of key.
-func (b *bucket) checkETag(key, expectedETag string) error {
-	if expectedETag == "" {
-		return nil
-	} else if !b.hasKey(key) {
-		return errNoSuchKey
-	}
-	file, err := os.Open(b.getPath(key))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	digest := md5.New()
-	if _, err := io.Copy(digest, file); err != nil || formatETag(digest) == expectedETag {
-		return err
-	}
-	return errETagMismatch
-}
-
 // commitUpload consumes staged.
-func (b *bucket) commitUpload(staged upload, isCreateOnly bool, expectedETag string, dateOffset time.Duration) error {
+func (b *bucket) commitUpload(staged upload, precondition precondition, dateOffset time.Duration) error {
 	lock := b.getKeyLock(staged.key)
 	lock.Lock()
 	defer lock.Unlock()
-	if isCreateOnly && b.hasKey(staged.key) {
-		staged.discard()
-		return errPreconditionFailed
-	}
-	if err := b.checkETag(staged.key, expectedETag); err != nil {
+	if err := b.admitChange(staged.key, precondition); err != nil {
 		staged.discard()
 		return err
 	}
@@ -200,26 +183,27 @@ func (b *bucket) commitUpload(staged upload, isCreateOnly bool, expectedETag str
 	return err
 }
 
-func (b *bucket) openObject(key string) (*os.File, error) {
+func (b *bucket) openObject(key string) (*os.File, object, error) {
 	if !b.hasKey(key) {
-		return nil, errNoSuchKey
+		return nil, object{}, errNoSuchKey
 	}
 	lock := b.getKeyLock(key)
 	lock.RLock()
 	defer lock.RUnlock()
 	file, err := os.Open(b.getPath(key))
-	if errors.Is(err, os.ErrNotExist) && !b.hasKey(key) {
-		return nil, errNoSuchKey
+	current, exists := b.findObject(key)
+	if errors.Is(err, os.ErrNotExist) && !exists {
+		return nil, object{}, errNoSuchKey
 	}
-	return file, err
+	return file, current, err
 }
 
-func (b *bucket) deleteObject(key string) error {
+func (b *bucket) deleteObject(key string, precondition precondition) error {
 	lock := b.getKeyLock(key)
 	lock.Lock()
 	defer lock.Unlock()
-	if !b.hasKey(key) {
-		return nil
+	if err := b.admitChange(key, precondition); err != nil || !b.hasKey(key) {
+		return err
 	}
 	path := b.getPath(key)
 	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -233,11 +217,11 @@ func (b *bucket) deleteObject(key string) error {
 	return err
 }
 
-// listObjects returns up to limit objects under prefix with keys above startAfter.
-func (b *bucket) listObjects(prefix, startAfter string, limit int) (objects []object, isTruncated bool) {
+// listObjects returns up to limit objects under prefix with keys from firstKey.
+func (b *bucket) listObjects(prefix, firstKey string, limit int) (objects []object, isTruncated bool) {
 	b.indexMutex.RLock()
 	defer b.indexMutex.RUnlock()
-	b.index.AscendGreaterOrEqual(object{key: max(prefix, startAfter+"\x00")}, func(entry object) bool {
+	b.index.AscendGreaterOrEqual(object{key: max(prefix, firstKey)}, func(entry object) bool {
 		if !strings.HasPrefix(entry.key, prefix) {
 			return false
 		}

@@ -75,6 +75,8 @@ type Faults struct {
 	MaxLateDelay    time.Duration    `json:"max_late_delay_ns,omitempty"`
 	// IgnoresCreateOnly lets a create-only PUT overwrite an object, as Ceph 16 does in a versioned bucket.
 	IgnoresCreateOnly bool `json:"ignore_create_only,omitempty"`
+	// IgnoresKeyRateLimit lifts the limit of GCS's dialect of one change a second for each object.
+	IgnoresKeyRateLimit bool `json:"ignore_key_rate_limit,omitempty"`
 	// WriteOutages is Outages for PUT and DELETE requests alone.
 	WriteOutages map[string]Failure `json:"write_outages,omitempty"`
 	// ConflictRate is the probability of status 409 for a create-only PUT.
@@ -83,7 +85,8 @@ type Faults struct {
 	ThrottleRate float64 `json:"throttle_rate"`
 	// DateOffset shifts the Date of responses, and the modification time of new objects.
 	DateOffset time.Duration `json:"date_offset_ns,omitempty"`
-	// BucketSettings holds the XML documents of the subresources "lifecycle" and "versioning", which have no effect.
+	// BucketSettings holds documents that have no effect: S3's "lifecycle" and "versioning", GCS's "bucket" and
+	// "storageLayout", Azure's "service", and the header lines of Azure's "account" and "container".
 	BucketSettings map[string]string `json:"bucket_settings,omitempty"`
 	// Outages fails all requests of an access key, including those in flight.
 	Outages map[string]Failure `json:"outages,omitempty"`
@@ -120,7 +123,11 @@ func (f *Faults) Validate() error {
 	return nil
 }
 
-func (f *Faults) getOutage(request s3Request) Failure {
+func (f *Faults) isCreateOnly(request storeRequest) bool {
+	return request.operation == operationCreate && !f.IgnoresCreateOnly
+}
+
+func (f *Faults) getOutage(request storeRequest) Failure {
 	outage := cmp.Or(f.Outages[request.accessKey], f.Outages[AllClients])
 	if request.operation.isMutation() {
 		return cmp.Or(outage, f.WriteOutages[request.accessKey], f.WriteOutages[AllClients])
@@ -132,9 +139,9 @@ func (f *Faults) getOutage(request s3Request) Failure {
 type plan struct {
 	commitDelay   time.Duration
 	responseDelay time.Duration
-	isDiscarded   bool     // The request has no effect.
-	failure       Failure  // Replaces the response.
-	rejection     *s3Error // Replaces the response.
+	isDiscarded   bool        // The request has no effect.
+	failure       Failure     // Replaces the response.
+	rejection     *storeError // Replaces the response.
 }
 
 // presetModel is a latency.Model for concurrent requests.
@@ -144,7 +151,7 @@ type presetModel struct {
 	startTime time.Time
 }
 
-func (m *presetModel) samplePlan(preset latency.Preset, request s3Request, isDiscarded bool, source rand.Source) plan {
+func (m *presetModel) samplePlan(preset latency.Preset, request storeRequest, isDiscarded bool, source rand.Source) plan {
 	key := request.URL.Path
 	if isDiscarded {
 		key = "" // It never reaches its key.
@@ -156,7 +163,7 @@ func (m *presetModel) samplePlan(preset latency.Preset, request s3Request, isDis
 	delay, rejection := m.model.SampleRequest(preset, kind, key, time.Since(m.startTime), source)
 	return plan{
 		commitDelay: delay, responseDelay: delay, isDiscarded: rejection != 0,
-		rejection: map[latency.Rejection]*s3Error{latency.Conflict: errConflict, latency.TooManyRequests: errKeyRateLimit}[rejection],
+		rejection: map[latency.Rejection]*storeError{latency.Conflict: errConflict, latency.TooManyRequests: errKeyRateLimit}[rejection],
 	}
 }
 
@@ -173,7 +180,7 @@ func (f *Faults) sampleDelays(source rand.Source) plan {
 }
 
 // samplePlan adds the delays to a request's failure.
-func (f *Faults) samplePlan(request s3Request, model *presetModel, source rand.Source) plan {
+func (f *Faults) samplePlan(request storeRequest, model *presetModel, source rand.Source) plan {
 	sampled := f.sampleFailure(request.operation, source)
 	delays := f.sampleDelays(source)
 	if f.Preset != "" {

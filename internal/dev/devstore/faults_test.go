@@ -21,11 +21,11 @@ func TestPlanFollowsPlacementAndUnknownRate(t *testing.T) {
 		var commitDelaySum time.Duration
 		failureCount := 0
 		for range sampleCount {
-			read := faults.samplePlan(s3Request{operation: operationGet}, nil, source)
+			read := faults.samplePlan(storeRequest{operation: operationGet}, nil, source)
 			require.Empty(t, read.failure)
 			require.Equal(t, 100*time.Millisecond, read.responseDelay)
 			commitDelaySum += read.commitDelay
-			if faults.samplePlan(s3Request{operation: operationCreate}, nil, source).failure != "" {
+			if faults.samplePlan(storeRequest{operation: operationCreate}, nil, source).failure != "" {
 				failureCount++
 			}
 		}

@@ -16,9 +16,9 @@ const (
 	outagePollInterval = 20 * time.Millisecond
 )
 
-// serveS3 runs one request to its plan. Delays count from the arrival, so the
+// serveRequest runs one request to its plan. Delays count from the arrival, so the
 // injected latency absorbs the upload and the disk time.
-func (s *Server) serveS3(httpWriter http.ResponseWriter, httpRequest *http.Request) {
+func (s *Server) serveRequest(httpWriter http.ResponseWriter, httpRequest *http.Request) {
 	arrival := time.Now()
 	request := parseRequest(httpRequest)
 	writer := &countingWriter{ResponseWriter: httpWriter, status: http.StatusOK}
@@ -57,11 +57,11 @@ func (s *Server) serveS3(httpWriter http.ResponseWriter, httpRequest *http.Reque
 		}
 		panic(http.ErrAbortHandler)
 	case failure == FailureError:
-		writeError(writer, errInjected)
+		request.writeError(writer, errInjected)
 	case plan.rejection != nil:
-		writeError(writer, plan.rejection)
+		request.writeError(writer, plan.rejection)
 	case err != nil:
-		writeError(writer, err)
+		request.writeError(writer, err)
 	default:
 		prepared.respond(writer)
 	}
@@ -84,7 +84,7 @@ func (s *Server) sleepUntil(wakeTime time.Time) {
 }
 
 // withholdResponse returns when the client gives up or its outage ends.
-func (s *Server) withholdResponse(request s3Request, isOutage bool) {
+func (s *Server) withholdResponse(request storeRequest, isOutage bool) {
 	for start := time.Now(); time.Since(start) < maxTimeoutDuration; {
 		select {
 		case <-request.Context().Done():

@@ -1,6 +1,6 @@
-// Package devstore is a durable local S3 server with latency and fault
-// injection, for development and tests. It verifies no signatures: the access
-// key only tells clients apart.
+// Package devstore is a durable local object store with latency and fault injection, for development
+// and tests. It answers Tailrace's requests for S3, Azure Blob Storage and Google Cloud Storage, on one
+// port. It verifies no signatures: the access key only tells clients apart.
 package devstore
 
 import (
@@ -116,7 +116,7 @@ func (s *Server) loadBuckets() error {
 	return nil
 }
 
-// newHandler does not route S3 requests through a ServeMux, which would redirect keys such as "a//b".
+// newHandler does not route store requests through a ServeMux, which would redirect keys such as "a//b".
 func (s *Server) newHandler() http.Handler {
 	control := s.newControlHandler()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -127,7 +127,7 @@ func (s *Server) newHandler() http.Handler {
 		if strings.HasPrefix(request.URL.Path, controlPathPrefix) {
 			control.ServeHTTP(writer, request)
 		} else {
-			s.serveS3(writer, request)
+			s.serveRequest(writer, request)
 		}
 	})
 }

@@ -32,7 +32,7 @@ type counters struct {
 	stats Stats
 }
 
-func (c *counters) record(request s3Request, outcome string, sentBytes int64) {
+func (c *counters) record(request storeRequest, outcome string, sentBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	operation := string(request.operation)

@@ -3,7 +3,7 @@ package devstore
 import (
 	"crypto/md5"
 	"encoding/xml"
-	"io"
+	"hash"
 	"net/http"
 	"net/url"
 	"strings"
@@ -22,8 +22,7 @@ func isPlainCopy(header http.Header) bool {
 	return header.Get(copySourceHeader) != "" && header.Get("If-Match") == ""
 }
 
-// prepareCopy reads the source on arrival, and writes the target at the commit.
-func prepareCopy(bucket *bucket, request s3Request, dateOffset time.Duration) action {
+func prepareS3Copy(bucket *bucket, request storeRequest, dateOffset time.Duration) action {
 	source, err := url.Parse("/" + strings.TrimPrefix(request.Header.Get(copySourceHeader), "/"))
 	if err != nil || source.RawQuery != "" {
 		return newFailedAction(errNotImplemented)
@@ -32,18 +31,8 @@ func prepareCopy(bucket *bucket, request s3Request, dateOffset time.Duration) ac
 	if !isSameBucket {
 		return newFailedAction(errNotImplemented)
 	}
-	file, err := bucket.openObject(sourceKey)
-	if err != nil {
-		return newFailedAction(err)
-	}
-	defer file.Close()
 	digest := md5.New()
-	staged, err := bucket.stageUpload(request.key, io.TeeReader(file, digest))
-	if err != nil {
-		return newFailedAction(err)
-	}
-	prepared := newAction(func() error { return bucket.commitUpload(staged, false, "", dateOffset) })
-	prepared.discard = staged.discard
+	prepared := prepareCopy(bucket, sourceKey, write{key: request.key, checksums: map[hash.Hash]string{digest: ""}, dateOffset: dateOffset})
 	prepared.respond = func(writer http.ResponseWriter) {
 		writeXML(writer, http.StatusOK, struct {
 			XMLName xml.Name `xml:"CopyObjectResult"`
