@@ -111,13 +111,18 @@ linters:
             - pkg: github.com/nilvane/tailrace/internal/state
             - pkg: github.com/nilvane/tailrace/internal/objectstore
         back-ends-are-private:
-          files: ["$all", "!**/internal/objectstore/{backends,s3}/**", "!**/internal/dev/devstore/**"]
+          files: ["$all", "!**/internal/objectstore/{azure,backends,gcs,s3}/**", "!**/internal/dev/devstore/**"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/objectstore/s3
               desc: open a store with backends.OpenStore, and use the interfaces of objectstore
+            - pkg: github.com/nilvane/tailrace/internal/objectstore/azure
+            - pkg: github.com/nilvane/tailrace/internal/objectstore/gcs
+            - pkg: github.com/nilvane/tailrace/internal/objectstore/restbackend
         sdks-stay-in-back-ends:
-          files: ["$all", "!$test", "!**/internal/objectstore/s3/**"]
+          files: ["$all", "!$test", "!**/internal/objectstore/{azure,gcs,restbackend,s3}/**"]
           deny:
+            - pkg: github.com/Azure/azure-sdk-for-go/sdk/azidentity
+            - pkg: golang.org/x/oauth2/google
             - pkg: github.com/aws/aws-sdk-go-v2/service/
             - pkg: github.com/aws/smithy-go
             - pkg: github.com/nilvane/tailrace/internal/objectstore/storehttp

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/Azure/azure-sdk-for-go/sdk/azcore"
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"golang.org/x/oauth2"
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -22,7 +24,7 @@ var ErrStoreNotDurable = objectstore.ErrNotDurable
 
 // Store selects the bucket prefix that holds a cluster.
 type Store struct {
-	// URL has the form s3://BUCKET/PREFIX.
+	// URL has the form s3://BUCKET/PREFIX, az://ACCOUNT/CONTAINER/PREFIX or gs://BUCKET/PREFIX.
 	URL string
 	// Endpoint is the URL of an S3-compatible server. Empty selects AWS.
 	Endpoint string
@@ -30,6 +32,9 @@ type Store struct {
 	Encryption, KMSKeyID string
 	// Credentials replaces the standard AWS credential chain unless it is nil.
 	Credentials aws.CredentialsProvider
+	// Azure is for an az:// URL, and GCS for a gs:// URL. The four fields above are for an s3:// URL.
+	Azure AzureOptions
+	GCS   GCSOptions
 	// AssumeDurable lets [Initialize] accept MinIO, SeaweedFS or versitygw, as --assume-durable-store does.
 	// Set it only if their data is mounted with -o sync,dirsync, or if a power loss may lose writes.
 	AssumeDurable bool
@@ -37,10 +42,31 @@ type Store struct {
 	InitialFeatureVersion uint64
 }
 
+// AzureOptions configures Azure Blob Storage. The zero value takes the credentials from the
+// AZURE_STORAGE_* variables, or else from azidentity's DefaultAzureCredential.
+type AzureOptions struct {
+	// Endpoint is the URL of the account's Blob service. Empty selects that of the connection string, or https://ACCOUNT.blob.core.windows.net.
+	Endpoint string
+	// ConnectionString, unless empty, replaces the credentials of the environment.
+	ConnectionString string
+	// Credential, unless nil, replaces all other credentials.
+	Credential azcore.TokenCredential
+}
+
+// GCSOptions configures Google Cloud Storage. The zero value uses Application Default Credentials.
+type GCSOptions struct {
+	// Endpoint is the URL of the service. Empty selects STORAGE_EMULATOR_HOST, or https://storage.googleapis.com.
+	Endpoint string
+	// TokenSource, unless nil, replaces the credentials of the environment.
+	TokenSource oauth2.TokenSource
+}
+
 func (s Store) open(ctx context.Context, logger *slog.Logger) (objectstore.Backend, error) {
-	return backends.OpenStore(ctx, s.URL, backends.Options{S3: backends.S3Options{
-		Endpoint: s.Endpoint, Encryption: s.Encryption, KMSKeyID: s.KMSKeyID, Credentials: s.Credentials, Logger: logger,
-	}})
+	return backends.OpenStore(ctx, s.URL, backends.Options{
+		S3:    backends.S3Options{Endpoint: s.Endpoint, Encryption: s.Encryption, KMSKeyID: s.KMSKeyID, Credentials: s.Credentials, Logger: logger},
+		Azure: backends.AzureOptions{Endpoint: s.Azure.Endpoint, ConnectionString: s.Azure.ConnectionString, Credential: s.Azure.Credential, Logger: logger},
+		GCS:   backends.GCSOptions{Endpoint: s.GCS.Endpoint, TokenSource: s.GCS.TokenSource, Logger: logger},
+	})
 }
 
 // Initialize creates a cluster with the default settings under an empty prefix, as

@@ -2,8 +2,10 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -25,10 +27,41 @@ func (v *priceValue) Set(text string) error {
 	return nil
 }
 
-// addRequestPriceFlags returns the prices of S3 Standard, which the flags may change.
-func addRequestPriceFlags(flags *pflag.FlagSet) *inspect.Prices {
-	prices := &inspect.Prices{Put: 0.005, Get: 0.0004, Storage: 0.023, Transfer: 0.02}
-	flags.Var((*priceValue)(&prices.Put), "put-price", "`dollars` for 1,000 PUT or LIST requests")
-	flags.Var((*priceValue)(&prices.Get), "get-price", "`dollars` for 1,000 GET requests")
+// pricesByScheme holds the list prices in a US region of S3 Standard, Azure's hot tier with LRS, and regional GCS Standard.
+var pricesByScheme = map[string]*inspect.Prices{
+	"s3": {Put: 0.005, Get: 0.0004, Storage: 0.023, Transfer: 0.02},
+	"az": {Put: 0.0055, Get: 0.00044, Storage: 0.0208, Transfer: 0},
+	"gs": {Put: 0.005, Get: 0.0004, Storage: 0.02, Transfer: 0.01},
+}
+
+// priceFlags holds the flags that replace a provider's prices.
+type priceFlags struct {
+	flags *pflag.FlagSet
+	// selectors holds, by the name of a flag, the function that returns its field.
+	selectors map[string]func(*inspect.Prices) *float64
+}
+
+func addRequestPriceFlags(flags *pflag.FlagSet) priceFlags {
+	f := priceFlags{flags, map[string]func(*inspect.Prices) *float64{}}
+	f.addFlag("put-price", "1,000 PUT or LIST requests", func(prices *inspect.Prices) *float64 { return &prices.Put })
+	f.addFlag("get-price", "1,000 GET requests", func(prices *inspect.Prices) *float64 { return &prices.Get })
+	return f
+}
+
+func (f priceFlags) addFlag(name, unit string, selectField func(*inspect.Prices) *float64) {
+	f.selectors[name] = selectField
+	f.flags.Var(new(priceValue), name, fmt.Sprintf("`dollars` for %s (default: %v on S3, %v on Azure, %v on GCS)",
+		unit, *selectField(pricesByScheme["s3"]), *selectField(pricesByScheme["az"]), *selectField(pricesByScheme["gs"])))
+}
+
+// getPrices takes the URL of a store that has been opened.
+func (f priceFlags) getPrices(storeURL string) inspect.Prices {
+	scheme, _, _ := strings.Cut(storeURL, ":")
+	prices := *pricesByScheme[scheme]
+	for name, selectField := range f.selectors {
+		if flag := f.flags.Lookup(name); flag.Changed {
+			*selectField(&prices) = float64(*flag.Value.(*priceValue))
+		}
+	}
 	return prices
 }

@@ -19,6 +19,7 @@ func newServeCommand() *cobra.Command {
 	command.SetFlagErrorFunc(explainSettingsFlag)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		config.Store = tailrace.Store{URL: flags.url, Endpoint: flags.options.S3.Endpoint, Encryption: flags.options.S3.Encryption, KMSKeyID: flags.options.S3.KMSKeyID}
+		config.Store.Azure.Endpoint, config.Store.GCS.Endpoint = flags.options.Azure.Endpoint, flags.options.GCS.Endpoint
 		if err := tailrace.TuneRuntime(command.Context(), config); err != nil {
 			return err
 		}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/ops/inspect"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -12,14 +14,14 @@ func newStatusCommand() *cobra.Command {
 	}
 	flags, output := addStoreFlags(command), addOutputFlag(command.Flags())
 	prices := addRequestPriceFlags(command.Flags())
-	command.Flags().Var((*priceValue)(&prices.Storage), "storage-price", "`dollars` for storing 1 GiB for a month")
-	command.Flags().Var((*priceValue)(&prices.Transfer), "transfer-price", "`dollars` for sending 1 GiB to another zone, for both ends together")
+	prices.addFlag("storage-price", "storing 1 GiB for a month", func(prices *inspect.Prices) *float64 { return &prices.Storage })
+	prices.addFlag("transfer-price", "sending 1 GiB to another zone, for both ends together", func(prices *inspect.Prices) *float64 { return &prices.Transfer })
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		bucket, err := flags.openBucket(command.Context())
 		if err != nil {
 			return err
 		}
-		status, err := bucket.ReadStatus(command.Context(), *prices)
+		status, err := bucket.ReadStatus(command.Context(), prices.getPrices(flags.url))
 		if err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/replay"
 )
 
-// storeFlags holds --store and --s3-endpoint.
+// storeFlags holds --store and each provider's flags.
 type storeFlags struct {
 	url     string
 	options backends.Options
@@ -22,10 +22,11 @@ type storeFlags struct {
 
 func addStoreFlags(command *cobra.Command) *storeFlags {
 	flags := &storeFlags{}
-	command.Flags().StringVar(&flags.url, "store", "", "the cluster's bucket and prefix, as `s3://BUCKET/PREFIX` (required)")
+	command.Flags().StringVar(&flags.url, "store", "", "the cluster's bucket and prefix, as a `URL`: s3://BUCKET/PREFIX, az://ACCOUNT/CONTAINER/PREFIX or gs://BUCKET/PREFIX (required)")
 	command.Flags().StringVar(&flags.options.S3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server (default: AWS)")
 	command.Flags().StringVar(&flags.options.S3.Encryption, "s3-encryption", "", "server-side `encryption` to request with each PUT: AES256, aws:kms or aws:kms:dsse (default: the bucket's)")
 	command.Flags().StringVar(&flags.options.S3.KMSKeyID, "s3-kms-key-id", "", "KMS `key` to request with each PUT, for a bucket policy that requires one")
+	addCloudFlags(command.Flags(), &flags.options)
 	cobra.CheckErr(command.MarkFlagRequired("store"))
 	return flags
 }

@@ -65,7 +65,7 @@ func InspectBucket(ctx context.Context, store objectstore.Backend, policy Durabi
 
 // CheckStore returns nil if store passes the self-test and InspectBucket finds no problem. It precedes the creation of a cluster.
 func CheckStore(ctx context.Context, store objectstore.Backend, policy DurabilityPolicy, logger *slog.Logger) error {
-	if err := selftest.Run(ctx, store); err != nil {
+	if err := selftest.RunOnBackend(ctx, store); err != nil {
 		return err
 	}
 	findings, err := InspectBucket(ctx, store, policy)

@@ -51,6 +51,17 @@ var (
 	ErrUnsupportedBucket = errors.New("this type of bucket is not supported")
 )
 
+// PartialDeleteError reports a Store.Delete that has removed all of its keys except perhaps FailedKeys.
+type PartialDeleteError struct {
+	FailedKeys []string
+	// Err is the first failure.
+	Err error
+}
+
+func (e *PartialDeleteError) Error() string { return e.Err.Error() }
+
+func (e *PartialDeleteError) Unwrap() error { return e.Err }
+
 // TruncatedResponseError reports a body that ended before its Content-Length. The link may have failed,
 // but MinIO and SeaweedFS also end a response at data that fails their own checksum.
 type TruncatedResponseError struct{ ReceivedBytes int }

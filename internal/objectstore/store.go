@@ -43,6 +43,6 @@ type Store interface {
 	List(ctx context.Context, prefix string, limit int) ([]ObjectInfo, error)
 	// ListAfter is List without the keys up to and including afterKey.
 	ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]ObjectInfo, error)
-	// Delete removes any number of keys. A vacant key is not an error.
+	// Delete removes any number of keys. A vacant key is not an error. A failure may be a *PartialDeleteError.
 	Delete(ctx context.Context, keys ...string) error
 }

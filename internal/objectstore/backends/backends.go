@@ -7,15 +7,25 @@ import (
 	"strings"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/azure"
+	"github.com/nilvane/tailrace/internal/objectstore/gcs"
 	"github.com/nilvane/tailrace/internal/objectstore/s3"
 )
 
 // S3Options is for s3:// URLs.
 type S3Options = s3.Options
 
+// AzureOptions is for az:// URLs.
+type AzureOptions = azure.Options
+
+// GCSOptions is for gs:// URLs.
+type GCSOptions = gcs.Options
+
 // Options holds each provider's settings. Only those of the URL's provider are used.
 type Options struct {
-	S3 S3Options
+	S3    S3Options
+	Azure AzureOptions
+	GCS   GCSOptions
 }
 
 // provider is one back end.
@@ -30,6 +40,12 @@ type provider struct {
 var providers = []provider{
 	{s3.Scheme, "BUCKET/PREFIX", func(ctx context.Context, storeURL string, options Options) (objectstore.Backend, error) {
 		return s3.Open(ctx, storeURL, options.S3)
+	}},
+	{azure.Scheme, "ACCOUNT/CONTAINER/PREFIX", func(ctx context.Context, storeURL string, options Options) (objectstore.Backend, error) {
+		return azure.Open(ctx, storeURL, options.Azure)
+	}},
+	{gcs.Scheme, "BUCKET/PREFIX", func(ctx context.Context, storeURL string, options Options) (objectstore.Backend, error) {
+		return gcs.Open(ctx, storeURL, options.GCS)
 	}},
 }
 

@@ -53,7 +53,7 @@ func isDefinite(err error) bool {
 	for _, definite := range []error{
 		objectstore.ErrNotFound, objectstore.ErrExists, objectstore.ErrModified, objectstore.ErrNoBucket, objectstore.ErrWrongRegion,
 		objectstore.ErrAccessDenied, objectstore.ErrRejected, objectstore.ErrUnsafeLifecycle, objectstore.ErrNotDurable, objectstore.ErrUnsupportedBucket,
-		objectstore.ErrCopyUnsupported,
+		objectstore.ErrCopyUnsupported, errors.ErrUnsupported,
 	} {
 		if errors.Is(err, definite) {
 			return true

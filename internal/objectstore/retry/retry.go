@@ -181,7 +181,14 @@ func (s Store) Scan(ctx context.Context, prefix, afterKey string, visit func(obj
 func (s Store) Delete(ctx context.Context, keys ...string) error {
 	for len(keys) > 0 {
 		count := min(len(keys), keysPerRequest)
-		if err := s.Do(ctx, keys[0], func(ctx context.Context) error { return s.Store.Delete(ctx, keys[:count]...) }); err != nil {
+		remainingKeys := keys[:count]
+		if err := s.Do(ctx, keys[0], func(ctx context.Context) error {
+			err := s.Store.Delete(ctx, remainingKeys...)
+			if partial, isPartial := errors.AsType[*objectstore.PartialDeleteError](err); isPartial {
+				remainingKeys = partial.FailedKeys
+			}
+			return err
+		}); err != nil {
 			return err
 		}
 		keys = keys[count:]

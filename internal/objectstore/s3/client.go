@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
@@ -63,6 +64,9 @@ func Open(ctx context.Context, storeURL string, options Options) (objectstore.Ba
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
+	if err := refuseGCS(cmp.Or(options.Endpoint, aws.ToString(awss3.NewFromConfig(awsConfig).Options().BaseEndpoint)), location); err != nil {
+		return nil, err
+	}
 	if awsConfig.Region == "" {
 		return nil, errors.New("no AWS region is configured: set AWS_REGION to the bucket's region, or pass --s3-endpoint")
 	}
@@ -97,6 +101,14 @@ func Open(ctx context.Context, storeURL string, options Options) (objectstore.Ba
 		return nil, err
 	}
 	return store, nil
+}
+
+func refuseGCS(endpoint string, location objectstore.Location) error {
+	if parsed, err := url.Parse(endpoint); err == nil && strings.HasSuffix(strings.ToLower(strings.TrimSuffix(parsed.Hostname(), ".")), ".googleapis.com") {
+		location.Scheme = "gs"
+		return fmt.Errorf("the S3 API of Google Cloud Storage at %s ignores If-None-Match, and would lose writes: use the store URL %s", endpoint, location)
+	}
+	return nil
 }
 
 func (b *backend) selectEncryption(encryption types.ServerSideEncryption, kmsKeyID string) error {

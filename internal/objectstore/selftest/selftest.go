@@ -59,6 +59,19 @@ func Run(ctx context.Context, store objectstore.Store) error {
 	return nil
 }
 
+// RunOnBackend is Run, except that it names an unsupported type of bucket instead of the request that such a bucket rejects.
+func RunOnBackend(ctx context.Context, store objectstore.Backend) error {
+	err := Run(ctx, store)
+	if errors.Is(err, objectstore.ErrRejected) {
+		ctx, cancel := context.WithTimeout(ctx, retry.BoundedAttemptTimeout)
+		defer cancel()
+		if _, settingsErr := store.CheckSettings(ctx); errors.Is(settingsErr, objectstore.ErrUnsupportedBucket) {
+			return settingsErr
+		}
+	}
+	return err
+}
+
 // deleteKeys makes one more attempt if ctx has ended, so that an interrupted test leaves no objects.
 func deleteKeys(ctx context.Context, store objectstore.Store, keys ...string) error {
 	err := retry.DoBounded(ctx, func(ctx context.Context) error { return store.Delete(ctx, keys...) })

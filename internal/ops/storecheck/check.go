@@ -46,12 +46,16 @@ type Report struct {
 func Run(ctx context.Context, store objectstore.Backend, options Options) (report Report, err error) {
 	report = Report{Problems: []string{}, Notes: []string{}}
 	options.Logger.Info("testing create-only PUTs and consistency")
-	if err = selftest.Run(ctx, store); err == nil {
+	if err = selftest.RunOnBackend(ctx, store); err == nil {
 		err = report.measureStore(ctx, store, options)
 	}
-	if errors.Is(err, selftest.ErrCreateOnlyViolated) || errors.Is(err, selftest.ErrStaleRead) || errors.Is(err, selftest.ErrWrongListing) {
+	switch {
+	case errors.Is(err, objectstore.ErrUnsupportedBucket):
 		report.Problems = append(report.Problems, err.Error())
-	} else if err != nil {
+		return report, nil
+	case errors.Is(err, selftest.ErrCreateOnlyViolated), errors.Is(err, selftest.ErrStaleRead), errors.Is(err, selftest.ErrWrongListing):
+		report.Problems = append(report.Problems, err.Error())
+	case err != nil:
 		return Report{}, err
 	}
 	findings, err := cluster.InspectBucket(ctx, store, options.Durability)

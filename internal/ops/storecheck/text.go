@@ -18,7 +18,7 @@ func (r Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if len(r.Estimates) > 0 {
 		fmt.Fprintf(table, "Times are p50 / p99 in ms. A GET of a vacant key takes %v.\n\n", r.Get)
-		fmt.Fprintln(table, "RACERS\tWINNING PUT\tOTHER PUTS\t412\t409\tTHROTTLED\tERRORS")
+		fmt.Fprintln(table, "RACERS\tWINNING PUT\tOTHER PUTS\tOCCUPIED\tCONFLICTS\tTHROTTLED\tERRORS")
 		for _, race := range r.Races {
 			fmt.Fprintf(table, "%d\t%v\t%v\t%d\t%d\t%d\t%d\n", race.RacerCount, race.Winner, race.Loser, race.ExistsCount, race.ConflictCount, race.ThrottledCount, race.ErrorCount)
 		}

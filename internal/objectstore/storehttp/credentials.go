@@ -1,0 +1,122 @@
+package storehttp
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// credentialLoadInterval is the least time from the end of one load to the start of the next.
+	credentialLoadInterval = time.Second
+	// maxRejectionInterval bounds the time between loads while the store keeps rejecting requests, which a missing permission also causes.
+	maxRejectionInterval = 16 * time.Second
+)
+
+// TrimCredential removes the white space, byte order mark and quotes that a pasted value may have.
+func TrimCredential(text string) string { return strings.Trim(text, " \t\r\n\"'\ufeff") }
+
+// LoadFunc fetches a credential from its source. A zero expiry means that the source does not know it.
+type LoadFunc[Credential any] func(ctx context.Context) (credential Credential, expiry time.Time, err error)
+
+// CredentialCache renews a credential in the background, after half of its remaining lifetime or
+// after a rejection. At most one load runs at a time, and only an expired credential makes Get wait.
+type CredentialCache[Credential any] struct {
+	load   LoadFunc[Credential]
+	logger *slog.Logger
+
+	mutex               sync.Mutex
+	credential          Credential
+	expiry, renewalTime time.Time
+	// loaded is nil unless a load runs, and is closed when that ends.
+	loaded       chan struct{}
+	loadErr      error
+	lastLoadTime time.Time
+	isRejected   bool
+	// rejectionInterval doubles with each load that a rejection causes, until one comes after a quiet period.
+	rejectionInterval time.Duration
+}
+
+// NewCredentialCache fails if the first load does.
+func NewCredentialCache[Credential any](ctx context.Context, logger *slog.Logger, load LoadFunc[Credential]) (*CredentialCache[Credential], error) {
+	c := &CredentialCache[Credential]{load: load, logger: logger}
+	select {
+	case <-c.startLoad(ctx):
+		return c, c.loadErr
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Get returns the current credential.
+func (c *CredentialCache[Credential]) Get(ctx context.Context) (credential Credential, err error) {
+	c.mutex.Lock()
+	if c.loaded == nil && c.isLoadDue() {
+		c.startLoad(ctx)
+	}
+	if loaded := c.loaded; loaded != nil && hasPassed(c.expiry) {
+		c.mutex.Unlock()
+		select {
+		case <-loaded:
+		case <-ctx.Done():
+			return credential, fmt.Errorf("wait for the renewal of expired credentials: %w", ctx.Err())
+		}
+		c.mutex.Lock()
+	}
+	defer c.mutex.Unlock()
+	if hasPassed(c.expiry) && c.loadErr != nil {
+		return credential, fmt.Errorf("renew expired credentials: %w", c.loadErr)
+	}
+	return c.credential, nil
+}
+
+// NoteRejection makes a later Get start a load.
+func (c *CredentialCache[Credential]) NoteRejection() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isRejected = true
+}
+
+func hasPassed(deadline time.Time) bool { return !deadline.IsZero() && !time.Now().Before(deadline) }
+
+func (c *CredentialCache[Credential]) isLoadDue() bool {
+	elapsed := time.Since(c.lastLoadTime)
+	return elapsed >= credentialLoadInterval && (hasPassed(c.renewalTime) || c.isRejected && elapsed >= c.rejectionInterval)
+}
+
+// startLoad needs exclusive access to c. The load outlives ctx, because a source may be slower than the timeout of any request.
+func (c *CredentialCache[Credential]) startLoad(ctx context.Context) <-chan struct{} {
+	if c.isRejected && time.Since(c.lastLoadTime) < 2*maxRejectionInterval {
+		c.rejectionInterval = min(2*c.rejectionInterval, maxRejectionInterval)
+	} else {
+		c.rejectionInterval = credentialLoadInterval
+	}
+	loaded, isRenewal := make(chan struct{}), !c.lastLoadTime.IsZero()
+	c.loaded, c.isRejected = loaded, false
+	go func() {
+		defer close(loaded)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), ResponseHeaderTimeout)
+		defer cancel()
+		credential, expiry, err := c.load(ctx)
+		if err != nil && isRenewal {
+			c.logger.Warn("cannot renew the store's credentials", "error", err)
+		}
+		c.finishLoad(credential, expiry, err)
+	}()
+	return loaded
+}
+
+func (c *CredentialCache[Credential]) finishLoad(credential Credential, expiry time.Time, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.loaded, c.loadErr, c.lastLoadTime = nil, err, time.Now()
+	if err == nil {
+		c.credential, c.expiry = credential, expiry
+	}
+	if c.renewalTime = c.expiry; !c.expiry.IsZero() {
+		c.renewalTime = c.lastLoadTime.Add(c.expiry.Sub(c.lastLoadTime) / 2)
+	}
+}
