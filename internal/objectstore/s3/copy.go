@@ -15,7 +15,7 @@ import (
 // Copy implements objectstore.Store. S3 sends status 200 before the copy has finished, so only the
 // body tells the result. The SDK converts an error document in such a response to status 500.
 func (b *backend) Copy(ctx context.Context, sourceKey, targetKey string) error {
-	return storehttp.ClassifyCopyError(b.sendRequest(storehttp.OperationCopy, targetKey, func() error {
+	err := b.sendRequest(storehttp.OperationCopy, targetKey, func() error {
 		output, err := b.client.CopyObject(ctx, &awss3.CopyObjectInput{
 			Bucket: &b.location.Bucket, Key: b.qualifyKey(targetKey),
 			CopySource:           aws.String(httpbinding.EscapePath(b.location.Bucket+"/"+*b.qualifyKey(sourceKey), false)),
@@ -26,5 +26,11 @@ func (b *backend) Copy(ctx context.Context, sourceKey, targetKey string) error {
 			return fmt.Errorf("%w: response lacks a CopyObjectResult with an ETag", objectstore.ErrCopyUnsupported)
 		}
 		return err
-	}))
+	})
+	if getErrorCode(err) == "InvalidArgument" { // SeaweedFS gives this code for a vacant source.
+		if _, readErr := b.GetPrefix(ctx, sourceKey, 1); readErr != nil {
+			return readErr
+		}
+	}
+	return storehttp.ClassifyCopyError(err)
 }
