@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/dev/latency"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -67,6 +66,9 @@ func startRecordedCluster(t *testing.T, options testcluster.Options, hasProxy bo
 func startRecordedClusterAs(t *testing.T, user string, options testcluster.Options, hasProxy bool, requestRate int, workloads ...historycheck.Workload) *fixture {
 	// With the default periods, an abandoned lock would stop its workload for the rest of most runs.
 	options.ProxyPeerLinks, options.HasShortLeasePeriods = true, true
+	if options.Store == "" && options.Scheme == "" && !options.UsePreviousRelease {
+		options.Scheme = *storeScheme
+	}
 	if options.Store == "" {
 		options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
 	}
@@ -98,7 +100,7 @@ func startRecordedClusterAs(t *testing.T, user string, options testcluster.Optio
 	t.Cleanup(recorder.Close)
 	return &fixture{
 		Cluster: cluster, t: t, recorder: recorder, proxy: proxy,
-		store: devstore.ControlClient{Endpoint: cluster.Store.Endpoint}, bucket: cluster.Store.Open(t, devcluster.StoreURL),
+		store: devstore.ControlClient{Endpoint: cluster.Store.Endpoint}, bucket: cluster.Store.Open(t, cluster.StoreURL()),
 	}
 }
 

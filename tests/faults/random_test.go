@@ -136,7 +136,7 @@ func drawElementFrom[Element any](random *rand.Rand, elements []Element) Element
 }
 
 func (f *fixture) verifyStore() {
-	output, err := testcluster.NewCommand(f.t, waitTimeout, "verify", "--store", devcluster.StoreURL,
-		"--s3-endpoint", f.Store.Endpoint, "--work-dir", f.t.TempDir()).CombinedOutput()
+	arguments := append([]string{"verify", "--work-dir", f.t.TempDir()}, devcluster.ListStoreFlags(f.StoreURL(), f.Store.Endpoint)...)
+	output, err := testcluster.NewCommand(f.t, waitTimeout, arguments...).CombinedOutput()
 	require.NoError(f.t, err, "%s", output)
 }

@@ -22,7 +22,7 @@ var pauseStore = fault{"pause the store", func(f *fixture, _ *member, _ []*membe
 }}
 
 func TestFaultsOnRealStores(t *testing.T) {
-	for _, kind := range []teststore.Kind{teststore.MinIO, teststore.SeaweedFS} {
+	for _, kind := range []teststore.Kind{teststore.MinIO, teststore.SeaweedFS, teststore.Azurite, teststore.FakeGCS} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, Store: kind}, 150, historycheck.Keys, historycheck.Locks)
@@ -31,7 +31,10 @@ func TestFaultsOnRealStores(t *testing.T) {
 				"pause a member across a truncation", "cut all peer links"), pauseStore) {
 				f.runFault(fault)
 			}
-			output, err := testcluster.NewCommand(t, waitTimeout, "check-store", "--assume-durable-store", "--rounds", "20", "--store", devcluster.StoreURL, "--s3-endpoint", f.Store.Endpoint).CombinedOutput()
+			command := testcluster.NewCommand(t, waitTimeout, "check-store", "--assume-durable-store", "--rounds", "20")
+			command.Args = append(command.Args, devcluster.ListStoreFlags(f.StoreURL(), f.Store.Endpoint)...)
+			command.Env = append(command.Env, f.Store.Environment...)
+			output, err := command.CombinedOutput()
 			require.NoError(t, err, "%s", output)
 			t.Logf("\n%s", output)
 		})

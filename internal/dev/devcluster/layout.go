@@ -5,19 +5,17 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
-
-	"github.com/aws/aws-sdk-go-v2/credentials"
+	"slices"
 
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/objectstore/backends"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // The location and the credentials of a local cluster.
 const (
 	Bucket   = "tailrace"
-	StoreURL = "s3://" + Bucket + "/dev"
+	Prefix   = "dev"
+	StoreURL = "s3://" + Bucket + "/" + Prefix
 	// AccessKey and SecretKey are the credentials of local stores. Members use
 	// their names as access keys, so that outages can single them out.
 	AccessKey = "tailrace"
@@ -31,6 +29,8 @@ type Layout struct {
 	Executable    string
 	Directory     string
 	StoreEndpoint string
+	// StoreURL, unless empty, replaces the constant StoreURL.
+	StoreURL string
 }
 
 // FormatMemberName returns the name of member index, from 0.
@@ -53,26 +53,19 @@ func (l Layout) NewMemberSpec(index int, clientAddress string, extraFlags []stri
 	return ProcessSpec{
 		Name:       name,
 		Executable: l.Executable,
-		Arguments: append([]string{
-			"serve", "--store", StoreURL, "--s3-endpoint", l.StoreEndpoint, "--data-dir", l.GetDataDirectory(name),
-			"--name", name, "--zone", FormatZone(index), "--listen-client-urls", "http://" + clientAddress,
-		}, extraFlags...),
-		AccessKey: name,
-		LogPath:   l.GetLogPath(name),
-		ReadyURL:  "http://" + clientAddress + "/readyz",
+		Arguments: slices.Concat([]string{"serve"}, ListStoreFlags(cmp.Or(l.StoreURL, StoreURL), l.StoreEndpoint), []string{
+			"--data-dir", l.GetDataDirectory(name), "--name", name, "--zone", FormatZone(index), "--listen-client-urls", "http://" + clientAddress,
+		}, extraFlags),
+		Environment: listEndpointVariables(l.StoreEndpoint),
+		AccessKey:   name,
+		LogPath:     l.GetLogPath(name),
+		ReadyURL:    "http://" + clientAddress + "/readyz",
 	}
 }
 
-// OpenStore returns a client of a local store.
-func OpenStore(ctx context.Context, endpoint, storeURL, accessKey string) (objectstore.Backend, error) {
-	return backends.OpenStore(ctx, storeURL, backends.Options{S3: backends.S3Options{
-		Endpoint: endpoint, Credentials: credentials.NewStaticCredentialsProvider(accessKey, SecretKey, ""),
-	}})
-}
-
 // InitializeStore is `tailrace init` for the store at endpoint.
-func InitializeStore(ctx context.Context, endpoint string, segmentSize uint64, settings command.Settings) error {
-	store, err := OpenStore(ctx, endpoint, StoreURL, AccessKey)
+func InitializeStore(ctx context.Context, endpoint, storeURL string, segmentSize uint64, settings command.Settings) error {
+	store, err := OpenStore(ctx, endpoint, storeURL, AccessKey)
 	if err != nil {
 		return err
 	}

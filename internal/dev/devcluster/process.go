@@ -28,8 +28,10 @@ type ProcessSpec struct {
 	Name       string
 	Executable string
 	Arguments  []string
-	// AccessKey is the process's only AWS credential.
+	// AccessKey is the process's only credential for any store.
 	AccessKey string
+	// Environment holds NAME=VALUE entries that replace those of BuildEnvironment.
+	Environment []string
 	// LogPath is the file that its output is appended to.
 	LogPath string
 	// ReadyURL answers 200 once the process serves.
@@ -44,15 +46,6 @@ type Process struct {
 	exitErr error
 }
 
-// BuildEnvironment returns this process's environment with every AWS setting
-// replaced, so that a child reaches no real account.
-func BuildEnvironment(accessKey string) []string {
-	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "AWS_") })
-	return append(environment,
-		"AWS_ACCESS_KEY_ID="+accessKey, "AWS_SECRET_ACCESS_KEY="+SecretKey, "AWS_EC2_METADATA_DISABLED=true",
-		"AWS_CONFIG_FILE="+os.DevNull, "AWS_SHARED_CREDENTIALS_FILE="+os.DevNull)
-}
-
 // StartProcess starts spec. On Linux the child also ends if this process is killed.
 func StartProcess(spec ProcessSpec) (*Process, error) {
 	if err := os.MkdirAll(filepath.Dir(spec.LogPath), 0o700); err != nil {
@@ -64,7 +57,7 @@ func StartProcess(spec ProcessSpec) (*Process, error) {
 	}
 	defer logFile.Close()
 	command := exec.Command(spec.Executable, spec.Arguments...)
-	command.Env = BuildEnvironment(spec.AccessKey)
+	command.Env = slices.Concat(BuildEnvironment(spec.AccessKey), spec.Environment)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
 

@@ -127,7 +127,7 @@ func startStore(ctx context.Context, supervisor *supervisor, address string, opt
 	if err := process.WaitReady(ctx); err != nil {
 		return nil, err
 	}
-	if err := InitializeStore(ctx, layout.StoreEndpoint, cluster.DefaultSegmentSize, options.Settings); !errors.Is(err, cluster.ErrAlreadyInitialized) {
+	if err := InitializeStore(ctx, layout.StoreEndpoint, StoreURL, cluster.DefaultSegmentSize, options.Settings); !errors.Is(err, cluster.ErrAlreadyInitialized) {
 		return process, err
 	}
 	defaults := command.DefaultSettings()

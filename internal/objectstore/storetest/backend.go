@@ -28,6 +28,10 @@ type Server struct {
 	ReplacesVacantKey bool
 	// CreatesBucketOnWrite is set if a write into a missing bucket succeeds.
 	CreatesBucketOnWrite bool
+	// HidesLifecycle is set if the provider's storage API has no request for lifecycle rules.
+	HidesLifecycle bool
+	// LacksCopy is set if the server does not implement its provider's copy.
+	LacksCopy bool
 }
 
 // backendFixture is one check's own prefix on a shared server.
@@ -59,6 +63,9 @@ func RunBackendChecks(t *testing.T, server Server) {
 	}
 	for name, check := range StoreChecks {
 		checks[name] = func(f backendFixture, t *testing.T) { check(f.Subject, t) }
+	}
+	if server.LacksCopy {
+		checks["Copy"] = backendFixture.checkMissingCopy
 	}
 	for name, check := range checks {
 		t.Run(name, func(t *testing.T) {

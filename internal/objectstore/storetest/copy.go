@@ -32,6 +32,11 @@ func (s Subject) checkCopy(t require.TestingT) {
 	s.requireBody(t, targetKey, []byte("second"))
 }
 
+func (f backendFixture) checkMissingCopy(t *testing.T) {
+	require.NoError(t, f.Put(t.Context(), "source", []byte("body")))
+	assert.ErrorIs(t, f.Copy(t.Context(), "source", "target"), objectstore.ErrCopyUnsupported)
+}
+
 // checkForeignCopyResponse requires that status 200 alone is not a finished copy.
 func (f backendFixture) checkForeignCopyResponse(t *testing.T) {
 	for _, body := range []string{"", "  \n", "<html>ok</html>", "<CopyObjectResult>", "\n <Error><Code>InternalError</Code></Error>"} {

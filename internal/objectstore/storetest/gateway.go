@@ -3,6 +3,7 @@ package storetest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -49,6 +50,10 @@ func (f backendFixture) checkForeignError(t *testing.T) {
 		for name, send := range requests {
 			label, err := fmt.Sprintf("%s with status %d", name, status), send(t.Context())
 			assertNoAnswer(t, err, label)
+			if name == "CheckLifecycle" && f.server.HidesLifecycle {
+				assert.ErrorIs(t, err, errors.ErrUnsupported, label)
+				continue
+			}
 			if expected != nil {
 				assert.ErrorIs(t, err, expected, label)
 			}

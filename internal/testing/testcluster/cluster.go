@@ -42,6 +42,8 @@ const (
 type Options struct {
 	MemberCount int
 	Store       teststore.Kind
+	// Scheme selects a dialect of the development store: s3, which is the default, az or gs.
+	Scheme string
 	// Faults applies from before the members start.
 	Faults      *devstore.Faults
 	SegmentSize uint64
@@ -59,6 +61,10 @@ type Options struct {
 	UsePreviousRelease bool
 	// Release, if set, is UsePreviousRelease for that release.
 	Release string
+}
+
+func (o Options) formatStoreURL() string {
+	return devcluster.FormatStoreURL(cmp.Or(o.Scheme, o.Store.GetScheme()), devcluster.Prefix)
 }
 
 // NewReferenceFaults returns the store of the reference load: 20-80 ms, and 1
@@ -110,7 +116,7 @@ func newCluster(t testing.TB, store *teststore.Server, executable string, option
 	require.NoError(t, err)
 	c := &Cluster{
 		Store: store, t: t, options: options, network: newPeerNetwork(),
-		layout: devcluster.Layout{Executable: executable, Directory: directory, StoreEndpoint: store.Endpoint},
+		layout: devcluster.Layout{Executable: executable, Directory: directory, StoreEndpoint: store.Endpoint, StoreURL: options.formatStoreURL()},
 	}
 	t.Cleanup(c.shutDown)
 	return c
@@ -120,7 +126,7 @@ func initializeStore(t testing.TB, store *teststore.Server, executable string, o
 	t.Helper()
 	segmentSize := cmp.Or(options.SegmentSize, cluster.DefaultSegmentSize)
 	if !options.UsePreviousRelease || options.Settings != (command.Settings{}) {
-		require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, segmentSize, options.Settings))
+		require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, options.formatStoreURL(), segmentSize, options.Settings))
 		return
 	}
 	initialization := exec.CommandContext(t.Context(), executable,
@@ -188,6 +194,9 @@ func (c *Cluster) WaitReady() {
 		member.WaitReady()
 	}
 }
+
+// StoreURL returns the --store of the members.
+func (c *Cluster) StoreURL() string { return c.layout.StoreURL }
 
 // Endpoints returns the client URLs of all members.
 func (c *Cluster) Endpoints() []string {

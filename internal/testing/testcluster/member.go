@@ -44,6 +44,7 @@ func (m *Member) Start() {
 	m.cluster.t.Helper()
 	require.Nil(m.cluster.t, m.process, "%s is already running", m.Name)
 	spec := m.cluster.layout.NewMemberSpec(m.index, m.Address, m.ServeFlags)
+	spec.Environment = append(spec.Environment, m.cluster.Store.Environment...)
 	spec.Executable = m.Executable
 	if m.cluster.options.HasShortLeasePeriods && m.Executable == testtool.BuildTailrace(m.cluster.t) {
 		spec.Arguments = append(spec.Arguments, "--lease-failover-period", ShortFailoverPeriod.String(), "--lease-reconnect-period", ShortReconnectPeriod.String())

@@ -26,6 +26,8 @@ func startExternal(t testing.TB, kind Kind) *Server {
 	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
 	server := &Server{Endpoint: "http://" + address}
 	spec := devcluster.ProcessSpec{Name: string(kind), LogPath: filepath.Join(directory, "server.log")}
+	host, port, err := net.SplitHostPort(address)
+	require.NoError(t, err)
 	switch kind {
 	case Versity:
 		spec.Executable = testtool.InstallTool(t, "github.com/versity/versitygw/cmd/versitygw", "v1.8.0")
@@ -45,18 +47,27 @@ func startExternal(t testing.TB, kind Kind) *Server {
 	case SeaweedFS:
 		spec.Executable, spec.Arguments = findExecutable(t, "weed"), listSeaweedArguments(t, address, dataDirectory)
 		spec.ReadyURL = server.Endpoint + "/healthz"
+	case Azurite:
+		spec.Executable = findExecutable(t, "azurite-blob")
+		spec.Arguments = []string{"--blobHost", host, "--blobPort", port, "--disableTelemetry", "--silent", "--location", dataDirectory}
+		spec.Environment = []string{"AZURITE_ACCOUNTS=" + devcluster.AzureAccount + ":" + devcluster.AzureKey}
+		server.Environment = []string{"AZURE_STORAGE_KEY=" + devcluster.AzureKey}
+	case FakeGCS:
+		spec.Executable = testtool.InstallTool(t, "github.com/fsouza/fake-gcs-server", "v1.56.1")
+		spec.Arguments = []string{"-scheme", "http", "-host", host, "-port", port, "-public-host", host, "-backend", "memory", "-log-level", "error"}
 	default:
 		require.FailNow(t, "unknown kind of store", kind)
 	}
-	var err error
 	server.Process, err = devcluster.StartProcess(spec)
 	require.NoError(t, err)
 	t.Cleanup(server.Process.Kill)
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	require.NoError(t, server.Process.WaitReady(ctx))
+	if spec.ReadyURL != "" {
+		require.NoError(t, server.Process.WaitReady(ctx))
+	}
 	// A server may answer before its storage is ready.
-	store := server.Open(t, devcluster.StoreURL)
+	store := server.Open(t, devcluster.FormatStoreURL(kind.GetScheme(), devcluster.Prefix))
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		require.NoError(t, store.CreateBucket(ctx))
 		require.NoError(t, store.Put(ctx, objectstore.FormatSelfTestKey("start"), make([]byte, 1<<20)))

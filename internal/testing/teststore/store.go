@@ -1,7 +1,8 @@
-// Package teststore starts S3 servers for tests.
+// Package teststore starts object stores for tests.
 package teststore
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 
 const startTimeout = time.Minute
 
-// Kind selects an S3 server.
+// Kind selects a server.
 type Kind string
 
 // The servers. The empty Kind means Devstore.
@@ -26,14 +27,25 @@ const (
 	// MinIO and SeaweedFS must be on PATH.
 	MinIO     Kind = "minio"
 	SeaweedFS Kind = "seaweedfs"
+	// Azurite is Microsoft's emulator of Azure Storage. azurite-blob must be on PATH.
+	Azurite Kind = "azurite"
+	// FakeGCS is an emulator of Google Cloud Storage.
+	FakeGCS Kind = "fake-gcs-server"
 )
 
-// Kinds lists every Kind that needs only Go.
+// GetScheme returns the scheme of the server's store URLs. Devstore serves the others too.
+func (k Kind) GetScheme() string {
+	return cmp.Or(map[Kind]string{Azurite: "az", FakeGCS: "gs"}[k], "s3")
+}
+
+// Kinds lists every S3 server that needs only Go.
 var Kinds = []Kind{Devstore, Versity}
 
-// Server is an S3 server with the bucket devcluster.Bucket. It stops when the test ends.
+// Server is an object store with the bucket devcluster.Bucket. It stops when the test ends.
 type Server struct {
 	Endpoint string
+	// Environment holds the credentials that a client process needs beyond those of devcluster.BuildEnvironment.
+	Environment []string
 	// Devstore is nil for another Kind.
 	Devstore *devstore.Server
 	// Process is nil for Devstore.
