@@ -157,7 +157,8 @@ func (r *asyncRead) prepareAndExecute(ctx context.Context) (response, error) {
 // answer reads one small value on the calling goroutine. Any other read may
 // take long or wait for memory.
 func (r *asyncRead) answer(identity auth.Identity) {
-	if r.isSingleKey() && r.server.canReadWithoutReservation(r.Context, r.rangeRequest.Key) {
+	if r.isSingleKey() && r.server.canReadWithoutReservation(r.Context, r.rangeRequest.Key) &&
+		!r.server.state.Store().MayFetchValue(r.rangeRequest.Key, r.rangeRequest.Revision) {
 		var buffer *state.RangeBuffer
 		if r.transport != nil { // It encodes the response before finish returns.
 			buffer = rangeBufferPool.Get().(*state.RangeBuffer)

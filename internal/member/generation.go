@@ -124,6 +124,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 		return err
 	}
 	defer m.startDiskAlarm(replicaCtx, g)()
+	m.waitUntilNeeded(servingCtx, g)
 	defer m.startLagMonitor(replicaCtx, g)()
 	go m.runShedding(servingCtx)
 	for g.lag.waitForMustLeave(servingCtx, false) {

@@ -54,6 +54,10 @@ var generationStatistics = []statistic[*generation]{
 	{"checkpoint_damaged", "1 while the cluster has a damaged checkpoint.", func(g *generation) float64 {
 		return convertBool(slices.ContainsFunc(g.State().Catalog().Verified, func(c catalog.Checkpoint) bool { return c.IsDamaged }))
 	}},
+	{registry.DownloadBytesStatistic, "Bytes of the restored checkpoint that are not local yet.", func(g *generation) float64 { return float64(g.GetDownloadProgress().RemainingBytes) }},
+	{registry.DownloadTimeStatistic, "Estimated time until all data is local.", func(g *generation) float64 { return g.GetDownloadProgress().RemainingTime.Seconds() }},
+	{"download_ranged_gets_total", "GETs of values that were needed before they were local.", func(g *generation) float64 { return float64(g.GetDownloadProgress().RangeCount) }},
+	{"download_refused_reads_total", "Reads that failed because a value was not local and could not be fetched.", func(g *generation) float64 { return float64(g.GetDownloadProgress().RefusalCount) }},
 	{"leases", "Leases in the cluster.", func(g *generation) float64 { return float64(g.State().LeaseCount()) }},
 	{"watchers", "Watches open on this member.", func(g *generation) float64 { return float64(g.hub.GetStatistics().WatcherCount) }},
 	{"watch_events_total", "Events sent to watchers.", func(g *generation) float64 { return float64(g.hub.GetStatistics().SentEventCount) }},

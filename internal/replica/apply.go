@@ -54,6 +54,12 @@ func (r *Replica) convertNextEntries(logEntries []logformat.Entry) (entries []st
 }
 
 func (r *Replica) applyEntries(logEntries []logformat.Entry, entries []state.Entry) error {
+	// The decoder may have skipped a batch, or not have reached it. Apply would then fetch its values one by one.
+	for index := range entries {
+		for _, batch := range entries[index].Batches {
+			r.machine.PrefetchValues(batch.Commands, batch.NeedsResults)
+		}
+	}
 	applied, err := r.machine.Apply(entries)
 	if err != nil {
 		return fmt.Errorf("apply positions %d to %d: %w", entries[0].Position, entries[len(entries)-1].Position, err)

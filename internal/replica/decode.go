@@ -137,6 +137,7 @@ func (d *batchDecoder) admitBatch(batch logformat.Batch) func() error {
 		// An error matters only if the batch commits, and take reports it then.
 		if commands, err := decode(); err == nil && d.admitTxnBytes(batch.ID, estimateTxnBytes(commands)) {
 			d.machine.Prefetch(commands)
+			d.machine.PrefetchValues(commands, batch.IsOwn)
 		}
 		return nil
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica/backfill"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/replica/recovery"
@@ -169,6 +170,9 @@ func (r *Replica) State() *state.Machine { return r.machine }
 
 // GetCommittedPosition returns the end of the log's gapless prefix, which apply may not have reached.
 func (r *Replica) GetCommittedPosition() uint64 { return r.log.Status().Committed }
+
+// GetDownloadProgress describes the download of a state that was opened partial.
+func (r *Replica) GetDownloadProgress() backfill.Progress { return r.recovery.GetDownloadProgress() }
 
 // Leases returns the lease timers.
 func (r *Replica) Leases() *lease.Expirer { return r.expirer }

@@ -32,6 +32,7 @@ type Options struct {
 	Deterministic bool
 	Logger        *slog.Logger
 	OnFailure     func(error)
+	Partial       mvcc.PartialFiles
 
 	// bucketLimits lets tests reach those limits.
 	bucketLimits bucketLimits
@@ -130,6 +131,7 @@ func (o Options) toStoreOptions() mvcc.Options {
 		Deterministic: o.Deterministic,
 		Logger:        o.Logger,
 		OnFailure:     o.OnFailure,
+		Partial:       o.Partial,
 	}
 }
 

@@ -30,7 +30,7 @@ func (m *Manager) openState(ctx context.Context) error {
 	})
 	source := restore.NewDownloader(restore.DownloaderConfig{
 		Scheduler: m.config.Scheduler, Logger: m.config.Logger, Repository: m.repository,
-		PollInterval: m.config.Checkpoints.GetPollInterval(), UpdateProgress: m.updateProgress,
+		PollInterval: m.config.Checkpoints.GetPollInterval(), UpdateProgress: m.updateProgress, CountOtherDownloads: m.countOtherDownloads,
 	})
 	m.database = restore.NewDatabase(restore.Config{
 		Scheduler: m.config.Scheduler, Logger: m.config.Logger, Identity: m.config.Identity, State: m.config.State, LogStore: m.logStore,
@@ -112,7 +112,9 @@ func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
 		},
 		GetPeerIDs: func() (ids []uint64) {
 			for _, peer := range m.getServingPeers() {
-				ids = append(ids, peer.ID)
+				if peer.RestoringCheckpointID == 0 { // A partial state neither takes nor verifies a checkpoint.
+					ids = append(ids, peer.ID)
+				}
 			}
 			return ids
 		},
@@ -142,6 +144,17 @@ func (m *Manager) getServingPeers() (peers []registry.Record) {
 		}
 	}
 	return peers
+}
+
+// countOtherDownloads implements backfill.Config.CountOtherDownloads.
+func (m *Manager) countOtherDownloads() (count int) {
+	now := m.config.Clock.EstimateTime()
+	for _, record := range m.config.Registry.GetRecords() {
+		if record.ID != m.config.MemberID && record.RestoringCheckpointID != 0 && record.IsLive(now) {
+			count++
+		}
+	}
+	return count
 }
 
 // getManifestChecksum implements checkpoint.Config.GetEntryChecksum.

@@ -22,6 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/audit"
+	"github.com/nilvane/tailrace/internal/replica/backfill"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/replica/maintenance"
@@ -141,6 +142,7 @@ func Open(ctx context.Context, config Config) (*Manager, error) {
 	m.history = checkpoint.NewHistory(position, hash)
 	m.updateProgress(func(progress *registry.Progress) {
 		*progress = registry.Progress{AppliedPosition: position, Hash: hash, DurablePosition: position, DamagedCheckpointIDs: progress.DamagedCheckpointIDs}
+		m.database.DescribeDownload(progress)
 	})
 	return m, nil
 }
@@ -215,6 +217,14 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 	group.Go(func() error { return m.auditor.RunSaves(ctx) })
 	group.Go(func() error { return m.repairer.RunAudits(ctx) })
 	group.Go(func() error { return backlog.RunUnreadableEntryChecks(ctx) })
+	downloaded := m.config.Scheduler.NewLatch()
+	group.Go(func() error {
+		err := m.database.RunDownload(ctx, replica.WaitReady, m.config.Checkpoints.GetPollInterval())
+		if err == nil {
+			downloaded.Open()
+		}
+		return err
+	})
 	replayContext, stopReports := m.config.Scheduler.WithCancel(ctx)
 	group.Go(func() error {
 		for m.config.Scheduler.Sleep(replayContext, progressLogPeriod) == nil {
@@ -238,6 +248,10 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 		group.Go(func() error {
 			return backlog.RunBacklogChecks(ctx, m.config.Clock, m.config.Registry.GetRecords, m.config.LogRetention)
 		})
+		// Until then the checkpoint may prove damaged, and the replaced state be the last copy.
+		if err := downloaded.Wait(ctx); err != nil {
+			return err
+		}
 		if err := m.directory.ReleaseReplaced(); err != nil {
 			m.config.Logger.Warn("cannot delete the replaced state", "error", err)
 		}
@@ -246,6 +260,9 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 	})
 	return group.Wait()
 }
+
+// GetDownloadProgress calls restore.Database.GetDownloadProgress.
+func (m *Manager) GetDownloadProgress() backfill.Progress { return m.database.GetDownloadProgress() }
 
 // HasReleasedReplacedState reports whether Run has ended its attempt to delete or move the database that a restore replaced.
 func (m *Manager) HasReleasedReplacedState() bool { return m.hasReleasedReplaced.Load() }
@@ -260,18 +277,22 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		}
 		return fmt.Errorf("%w: %w", restore.ErrRequired, stop.Cause)
 	}
+	storageErr := m.getStorageFailure()
 	switch {
 	case errors.Is(cause, audit.ErrWrongState):
 		if err := m.directory.RequireRestoreFrom(audit.GetReplayBaseID(m.machine.Catalog())); err != nil {
 			return errors.Join(cause, err)
 		}
-	case mvcc.IsShortage(cmp.Or(m.machine.Store().Err(), cause)):
+	case mvcc.IsShortage(cmp.Or(storageErr, cause)):
 		// The database is intact, so the next Open uses it.
-		cause = cmp.Or(m.machine.Store().Err(), cause)
+		cause = cmp.Or(storageErr, cause)
 		ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 		defer cancel()
 		m.database.FreeReplacedState(ctx, cause)
-	case m.machine.Store().Err() != nil, errors.Is(cause, checkpoint.ErrLocalDamage):
+	case storageErr != nil, errors.Is(cause, checkpoint.ErrLocalDamage):
+		if errors.Is(cause, mvcc.ErrDownloadStopped) {
+			cause = storageErr
+		}
 		if err := m.directory.RequireRestore(); err != nil {
 			return errors.Join(cause, err)
 		}
@@ -292,6 +313,15 @@ func (m *Manager) ClassifyFailure(cause error) error {
 		return cause
 	}
 	return fmt.Errorf("%w: %w", restore.ErrRequired, cause)
+}
+
+// getStorageFailure returns the failure of the state or of its download. A stop of the download is only a consequence of another failure.
+func (m *Manager) getStorageFailure() error {
+	downloadErr, storeErr := m.database.RecordDownloadFailure(), m.machine.Store().Err()
+	if errors.Is(storeErr, mvcc.ErrDownloadStopped) {
+		return downloadErr
+	}
+	return cmp.Or(storeErr, downloadErr)
 }
 
 // Close releases the pins, the state and the data directory. Call it after Run

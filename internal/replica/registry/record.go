@@ -38,6 +38,12 @@ const (
 	CrossZoneRateStatistic = "peer_cross_zone_bytes_per_second"
 )
 
+// The keys in Record.Statistics of what remains of the download of a partial state.
+const (
+	DownloadBytesStatistic = "download_remaining_bytes"
+	DownloadTimeStatistic  = "download_remaining_seconds"
+)
+
 // DeriveMemberID returns the non-zero ID of the member called name. A wiped
 // member keeps its name, so it replaces its own record.
 func DeriveMemberID(name string) uint64 { return max(xxhash.Sum64String(name), 1) }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/replica/audit"
+	"github.com/nilvane/tailrace/internal/replica/backfill"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -28,7 +29,9 @@ const incomingCacheSize = 1 << 20
 type Database struct {
 	config  Config
 	machine *state.Machine
-	origin  Origin
+	// download is nil unless machine was partial when it was opened.
+	download *backfill.Download
+	origin   Origin
 	// truncatedPosition is that of the state if it is behind the truncation, or 0.
 	truncatedPosition uint64
 	storageFailed     scheduler.Signal
@@ -58,14 +61,22 @@ func (d *Database) Origin() Origin { return d.origin }
 // Close only logs a failure, because the next Open copes with any local state.
 func (d *Database) Close() {
 	if d.machine != nil {
-		if err := d.machine.Close(); err != nil {
+		if err := closeWithDownload(d.machine, d.download); err != nil {
 			d.config.Logger.Warn("cannot close the local state", "error", err)
 		}
 		d.machine = nil
 	}
 }
 
-func (d *Database) openMachine(name string, cacheSize int64) (*state.Machine, error) {
+func (d *Database) openState(ctx context.Context) (err error) {
+	d.machine, d.download, err = d.openMachine(ctx, datadir.StateName, d.config.State.CacheSize)
+	if d.download != nil {
+		d.origin.RestoredFiles = d.download.Manifest().Files
+	}
+	return err
+}
+
+func (d *Database) openMachine(ctx context.Context, name string, cacheSize int64) (*state.Machine, *backfill.Download, error) {
 	options := d.config.State
 	options.ClusterID, options.Directory, options.CacheSize = d.config.Identity.ClusterID, d.config.Directory.GetPath(name), cacheSize
 	options.Logger, options.OnFailure = d.config.Logger, func(failure error) {
@@ -75,7 +86,7 @@ func (d *Database) openMachine(name string, cacheSize int64) (*state.Machine, er
 		d.storageFailed.Notify()
 	}
 	options.InitialSettings = d.config.Identity.InitialSettings
-	return state.Open(options)
+	return d.openWithDownload(ctx, options)
 }
 
 // restoreManifest downloads a checkpoint beside the state, and then replaces the
@@ -90,6 +101,9 @@ func (d *Database) restoreManifest(ctx context.Context, manifest checkpoint.Mani
 		return err
 	}
 	if err := audit.CheckCheckpointEntry(ctx, d.config.LogStore, manifest); err != nil {
+		return err
+	}
+	if err := d.config.Source.VerifyKeys(ctx, manifest, d.config.Directory.LoadSuspectChunks()); err != nil {
 		return err
 	}
 	startTime := d.config.Scheduler.Now()
@@ -111,10 +125,10 @@ func (d *Database) restoreManifest(ctx context.Context, manifest checkpoint.Mani
 	if err := d.config.Applied.AddRestored(manifest.Position, manifest.EntryChecksum); err != nil {
 		d.config.Logger.Warn("cannot save the checksums of applied entries", "error", err)
 	}
-	d.machine, err = d.openMachine(datadir.StateName, d.config.State.CacheSize)
+	err = d.openState(ctx)
 	if isDiskFull(err) {
 		d.FreeReplacedState(ctx, err)
-		d.machine, err = d.openMachine(datadir.StateName, d.config.State.CacheSize)
+		err = d.openState(ctx)
 	}
 	if err != nil {
 		return err
@@ -136,9 +150,9 @@ func (d *Database) downloadIncoming(ctx context.Context, manifest checkpoint.Man
 	if usage, err := d.config.Directory.FS().GetDiskUsage(d.config.Directory.Path()); err == nil && usage.AvailBytes < uint64(manifest.GetSize()) {
 		return fmt.Errorf("%w: checkpoint %d has %d bytes, and %d are available", syscall.ENOSPC, manifest.ID, manifest.GetSize(), usage.AvailBytes)
 	}
-	machine, err := d.loadCheckpoint(ctx, manifest, datadir.IncomingName, incomingCacheSize)
+	err := d.config.Source.CreatePartialDatabase(ctx, manifest, d.config.Directory.FS(), d.config.Directory.GetPath(datadir.IncomingName))
 	if err == nil {
-		err = machine.Close()
+		err = d.checkIncoming(ctx, manifest)
 	}
 	if err != nil {
 		// A partial download must not keep a full disk full.
@@ -147,19 +161,32 @@ func (d *Database) downloadIncoming(ctx context.Context, manifest checkpoint.Man
 	return nil
 }
 
-// loadCheckpoint downloads manifest to the vacant directory called name, and opens it.
+func (d *Database) checkIncoming(ctx context.Context, manifest checkpoint.Manifest) error {
+	machine, download, err := d.openCheckpoint(ctx, manifest, datadir.IncomingName, incomingCacheSize)
+	if err != nil {
+		return err
+	}
+	return closeWithDownload(machine, download)
+}
+
+// loadCheckpoint downloads all of manifest to the vacant directory called name, and opens it.
 func (d *Database) loadCheckpoint(ctx context.Context, manifest checkpoint.Manifest, name string, cacheSize int64) (*state.Machine, error) {
 	if err := d.config.Source.CreateDatabase(ctx, manifest, d.config.Directory.FS(), d.config.Directory.GetPath(name)); err != nil {
 		return nil, err
 	}
-	machine, err := d.openMachine(name, cacheSize)
+	machine, _, err := d.openCheckpoint(ctx, manifest, name, cacheSize)
+	return machine, err
+}
+
+func (d *Database) openCheckpoint(ctx context.Context, manifest checkpoint.Manifest, name string, cacheSize int64) (*state.Machine, *backfill.Download, error) {
+	machine, download, err := d.openMachine(ctx, name, cacheSize)
 	if err != nil {
-		return nil, manifest.ClassifyOpenError(err)
+		return nil, nil, manifest.ClassifyOpenError(err)
 	}
 	if err := manifest.CheckState(machine.Position(), machine.Hash()); err != nil {
-		return nil, errors.Join(err, machine.Close())
+		return nil, nil, errors.Join(err, closeWithDownload(machine, download))
 	}
-	return machine, nil
+	return machine, download, nil
 }
 
 // RunFlushes bounds the replay after a crash, and reports a failure that a

@@ -70,8 +70,8 @@ func (o *opener) openState(ctx context.Context) error {
 	}
 	var position uint64
 	if o.database.origin.WasRestoreForced = o.config.Directory.IsRestoreRequired(); !o.database.origin.WasRestoreForced {
-		switch o.database.machine, err = o.database.openMachine(datadir.StateName, o.config.State.CacheSize); {
-		case errors.Is(err, state.ErrWrongCluster), errors.Is(err, mvcc.ErrUnknownFormat):
+		switch err = o.database.openState(ctx); {
+		case err != nil && ctx.Err() != nil, errors.Is(err, state.ErrWrongCluster), errors.Is(err, mvcc.ErrUnknownFormat):
 			return err
 		case mvcc.IsShortage(err):
 			o.database.FreeReplacedState(ctx, err)

@@ -9,12 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/replica/backfill"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
-// CheckpointSource supplies checkpoints. Only it transfers their content, so another way
-// to obtain a database, such as a download that continues while the member serves, implements it.
+// CheckpointSource supplies checkpoints. Only it transfers their content.
 // Its methods return checkpoint.ErrDamaged or retry.ErrUnreadable for a checkpoint that cannot be used.
 type CheckpointSource interface {
 	// ListVerified returns the IDs of the verified checkpoints, the newest first.
@@ -24,6 +24,12 @@ type CheckpointSource interface {
 	VerifyContent(ctx context.Context, manifest checkpoint.Manifest) error
 	// CreateDatabase fills the vacant directory with a synced database that opens, and that may be renamed.
 	CreateDatabase(ctx context.Context, manifest checkpoint.Manifest, fs vfs.FS, directory string) error
+	// CreatePartialDatabase is CreateDatabase, except that it may leave values to ContinueDownload.
+	CreatePartialDatabase(ctx context.Context, manifest checkpoint.Manifest, fs vfs.FS, directory string) error
+	// ContinueDownload is backfill.Open.
+	ContinueDownload(ctx context.Context, fs vfs.FS, directory string) (*backfill.Download, error)
+	// VerifyKeys is VerifyContent for the chunks that have one of keys.
+	VerifyKeys(ctx context.Context, manifest checkpoint.Manifest, keys []string) error
 }
 
 // DownloaderConfig configures NewDownloader.
@@ -32,6 +38,8 @@ type DownloaderConfig struct {
 	Logger       *slog.Logger
 	Repository   *checkpoint.Repository
 	PollInterval time.Duration
+	// CountOtherDownloads is that of backfill.Config.
+	CountOtherDownloads func() int
 	// UpdateProgress changes this member's record.
 	UpdateProgress func(update func(*registry.Progress))
 }
@@ -41,7 +49,7 @@ type downloader struct {
 	config DownloaderConfig
 }
 
-// NewDownloader returns the source that downloads all of a checkpoint before its database opens.
+// NewDownloader returns the source that reads the bucket.
 func NewDownloader(config DownloaderConfig) CheckpointSource {
 	return &downloader{config.Repository, config}
 }
@@ -56,6 +64,20 @@ func (d *downloader) CreateDatabase(ctx context.Context, manifest checkpoint.Man
 	return d.trackDownload(ctx, manifest, func(ctx context.Context, byteCount *atomic.Int64) error {
 		return d.Download(ctx, manifest, fs, directory, byteCount)
 	})
+}
+
+func (d *downloader) CreatePartialDatabase(ctx context.Context, manifest checkpoint.Manifest, fs vfs.FS, directory string) error {
+	return d.trackDownload(ctx, manifest, func(ctx context.Context, byteCount *atomic.Int64) error {
+		return backfill.CreateDatabase(ctx, d.newBackfillConfig(fs, directory), manifest, byteCount)
+	})
+}
+
+func (d *downloader) ContinueDownload(ctx context.Context, fs vfs.FS, directory string) (*backfill.Download, error) {
+	return backfill.Open(ctx, d.newBackfillConfig(fs, directory))
+}
+
+func (d *downloader) newBackfillConfig(fs vfs.FS, directory string) backfill.Config {
+	return backfill.Config{Scheduler: d.config.Scheduler, Repository: d.Repository, FS: fs, Directory: directory, CountOtherDownloads: d.config.CountOtherDownloads}
 }
 
 // trackDownload reports the progress of download, which reads the chunks of manifest.

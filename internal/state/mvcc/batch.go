@@ -318,7 +318,9 @@ func (b *Batch) Commit() ([]Event, error) {
 		return nil, err
 	}
 	b.isCommitted = true
-	return b.takeEvents(), nil
+	events := b.takeEvents()
+	b.store.prefetchPrevious(events)
+	return events, nil
 }
 
 func (b *Batch) commit() error {

@@ -20,7 +20,7 @@ func (s *Store) checkBlobFileCount() {
 
 // getMaxBlobReferenceDepth returns the number of overlapping blob files above which a compaction copies their values.
 func (s *Store) getMaxBlobReferenceDepth() int {
-	if s.needsBlobMerge.Load() {
+	if s.needsBlobMerge.Load() && !s.IsPartial() {
 		return s.limits.blobMergeDepth
 	}
 	return math.MaxInt32

@@ -104,8 +104,8 @@ func (x *blobIndex) findValue(blockID, valueID int) (blockIndex, row int, found 
 
 // blobFile is an open physical blob file.
 type blobFile struct {
-	path  string
-	index blobIndex
+	path, name string
+	index      blobIndex
 	// mutex is held for writing to close file, which is nil afterwards.
 	mutex sync.RWMutex
 	file  vfs.File
@@ -190,7 +190,7 @@ func (r *blobReader) loadValue(v *version) bool {
 		return false
 	}
 	blockIndex, row, found := file.index.findValue(blockID, valueID)
-	if !found {
+	if !found || r.store.IsPartial() && !r.store.options.Partial.IsLocal(file.getExtent(blockIndex)) {
 		return false
 	}
 	decoded := blobBlocks.Get().(*blobBlock)
@@ -252,7 +252,7 @@ func openBlobFile(fileSystem vfs.FS, path string, options ...vfs.OpenOption) (*b
 	if err != nil {
 		return nil, err
 	}
-	opened := &blobFile{path: path, file: file}
+	opened := &blobFile{path: path, name: fileSystem.PathBase(path), file: file}
 	readable, err := sstable.NewSimpleReadable(file)
 	if err == nil {
 		opened.index, err = readBlobIndex(readable)

@@ -90,9 +90,15 @@ func (f *engineFS) validateCompactionInputs() {
 type openedFile struct {
 	vfs.File
 	store *Store
+	name  string
 }
 
 func (f openedFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	if f.store.IsPartial() && len(buffer) > 0 {
+		if err := f.store.options.Partial.Fetch(Extent{f.name, offset, offset + int64(len(buffer))}, FetchForWriter); err != nil {
+			return 0, f.store.fail(err)
+		}
+	}
 	for range 1 + readRetryCount {
 		if count, err = f.File.ReadAt(buffer, offset); count == len(buffer) {
 			break

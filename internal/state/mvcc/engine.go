@@ -158,7 +158,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 			MinimumSize:           64,
 			MaxBlobReferenceDepth: s.getMaxBlobReferenceDepth(),
 			RewriteMinimumAge:     s.limits.minRewriteAge,
-			TargetGarbageRatio:    0.25,
+			TargetGarbageRatio:    s.getTargetGarbageRatio(),
 		}
 	}
 	if s.options.Deterministic {

@@ -90,6 +90,9 @@ func scanChunks(source rowSource, start, end []byte, visit func(key []byte, even
 	}
 	defer closeIterator(iterator, &err)
 	for valid := iterator.First(); valid; valid = iterator.Next() {
+		if err := fetchChunk(source, iterator); err != nil {
+			return err
+		}
 		data, err := iterator.ValueAndErr()
 		if err != nil {
 			return err

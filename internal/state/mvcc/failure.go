@@ -41,7 +41,7 @@ func (s *Store) Err() error {
 
 // fail records err, unless it is nil, and returns the store's first failure.
 func (s *Store) fail(err error) error {
-	if err == nil || errors.Is(err, ErrInterrupted) {
+	if err == nil || errors.Is(err, ErrInterrupted) || errors.Is(err, ErrValueUnavailable) {
 		return err
 	}
 	failure := fmt.Errorf("%w: %w", ErrStorage, err)

@@ -78,6 +78,9 @@ func (f *engineFS) Remove(name string) error {
 	if err := f.store.Err(); err != nil {
 		return err
 	}
+	if f.store.IsPartial() {
+		f.store.options.Partial.ForgetFile(f.PathBase(name))
+	}
 	return f.FS.Remove(name)
 }
 
@@ -133,10 +136,10 @@ func (f *engineFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 	// A compaction opens each input again for sequential reads.
 	if slices.Contains(options, vfs.SequentialReadsOption) && f.inputs.isPending(name) {
 		if f.validateCompactionInputs(); f.store.Err() != nil {
-			return refusedInput{openedFile{file, f.store}}, nil //nolint:nilerr // Pebble ignores a failure of this Open.
+			return refusedInput{openedFile{file, f.store, f.PathBase(name)}}, nil //nolint:nilerr // Pebble ignores a failure of this Open.
 		}
 	}
-	return openedFile{file, f.store}, nil
+	return openedFile{file, f.store, f.PathBase(name)}, nil
 }
 
 func validateBlobFooter(fileSystem vfs.FS, path string) error {

@@ -47,7 +47,7 @@ func (b *Batch) PrefetchCacheLines(keys [][]byte) {
 }
 
 // loadHead returns the newest published version of key or a later one, with its
-// value unless keysOnly is set. The value may use the capacity of valueBuffer.
+// value unless keysOnly is set or the store is partial. The value may use the capacity of valueBuffer.
 func (s *Store) loadHead(key []byte, keysOnly bool, valueBuffer []byte) (head, error) {
 	keyFingerprint := s.heads.computeFingerprint(key)
 	newest, found := s.heads.lookup(keyFingerprint, !keysOnly, valueBuffer)
@@ -56,6 +56,9 @@ func (s *Store) loadHead(key []byte, keysOnly bool, valueBuffer []byte) (head, e
 	}
 	if found && s.blobs.loadValue(&newest.version) {
 		s.heads.complete(keyFingerprint, &newest.version)
+		return newest, nil
+	}
+	if keysOnly = keysOnly || s.IsPartial(); found && keysOnly {
 		return newest, nil
 	}
 	if !found && s.heads.isAbsent(keyFingerprint) {

@@ -27,6 +27,7 @@ func (s *Store) ReadEvents(query EventQuery) (EventResult, error) {
 	}
 	events := eventReader{reader: &current.reader, query: query, rows: pointReader{source: current.source, blobs: s.blobs}}
 	events.result.NextRevision = max(query.FromRevision, query.ToRevision+1)
+	events.prefetchEvents()
 	if err := events.readEvents(); err != nil {
 		return EventResult{}, s.fail(err)
 	}
@@ -212,6 +213,9 @@ func (s *Store) ReadPrevious(event Event) (*mvccpb.KeyValue, error) {
 	defer current.release()
 	if event.previous.revision < revision && s.blobs.loadValue(&event.previous) {
 		return event.previous.toKeyValue(key, false), nil
+	}
+	if s.IsPartial() {
+		s.needsPreviousValues.Store(true)
 	}
 	// Rows are removed oldest first, so any row found is the right one.
 	previous, err := s.findVersion(current.source, key, revision-1, false)

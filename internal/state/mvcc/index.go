@@ -21,6 +21,11 @@ type indexCursor struct {
 	seekKey  []byte
 	// keyBuffer is scratch space for deletionList.isRowLive.
 	keyBuffer []byte
+	// source is that of iterator. The other fields serve readAhead, which has reached the row readAheadEnd.
+	source        rowSource
+	isScan        bool
+	readAheadKeys int
+	readAheadEnd  []byte
 }
 
 func (c *indexCursor) parseRow() (err error) {
@@ -39,6 +44,11 @@ func (c *indexCursor) readVersion() (version, error) {
 func (c *indexCursor) loadValue(blobs *blobReader, v *version) error {
 	if v.hasValue() || blobs.loadValue(v) {
 		return nil
+	}
+	if blobs.store.IsPartial() {
+		if err := c.fetchValue(blobs, v); err != nil || v.hasValue() || blobs.loadValue(v) {
+			return err
+		}
 	}
 	value, err := c.iterator.ValueAndErr()
 	if err != nil {
@@ -63,7 +73,7 @@ func scanRows(source rowSource, keys keyRange, step func(*indexCursor) (bool, er
 	if keys.isEmpty() {
 		return nil
 	}
-	var cursor indexCursor
+	cursor := indexCursor{source: source, isScan: true}
 	var gaps *gapScan
 	bounds := keys.getIndexBounds()
 	if cursor.iterator, err = source.NewIter(bounds); err != nil {
@@ -146,6 +156,7 @@ func (p *pointReader) resetSeekKey(key []byte) []byte {
 
 func (p *pointReader) readAtSeekKey(keysOnly bool) (v version, err error) {
 	if p.cursor.iterator == nil {
+		p.cursor.source = p.source
 		if p.cursor.iterator, err = p.source.NewIter(nil); err != nil {
 			return v, err
 		}

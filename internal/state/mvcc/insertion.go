@@ -59,11 +59,12 @@ type rowSource interface {
 type waitingSource struct {
 	insertion *insertion
 	// rows is nil to read the snapshot of the insertion.
-	rows rowSource
+	rows  rowSource
+	blobs *blobReader
 }
 
 func (s *Store) newWaitingSource(rows rowSource) *waitingSource {
-	return &waitingSource{insertion: s.lastInsertion.Load(), rows: rows}
+	return &waitingSource{insertion: s.lastInsertion.Load(), rows: rows, blobs: s.blobs}
 }
 
 func (w *waitingSource) waitForRows() (rowSource, error) {

@@ -49,6 +49,9 @@ type Store struct {
 	collectedRevision atomic.Int64
 	gapSurvey         gapSurvey
 
+	// needsPreviousValues is set once ReadPrevious has met a value that was not local.
+	needsPreviousValues atomic.Bool
+
 	backgroundTasks sync.WaitGroup
 
 	isClosed atomic.Bool
@@ -74,6 +77,9 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 	}
 	if options.CacheSize <= 0 {
 		options.CacheSize = limits.defaultCacheSize
+	}
+	if err := options.checkMarker(); err != nil {
+		return nil, fmt.Errorf("%w: open %s: %w", ErrStorage, options.Directory, err)
 	}
 	s := &Store{
 		options:         options,
@@ -109,6 +115,9 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 
 func (s *Store) recoverState() error {
 	if err := errors.Join(s.checkBlobFilesExist(), s.checkSequenceNumber()); err != nil {
+		return err
+	}
+	if err := s.fetchRecords(); err != nil {
 		return err
 	}
 	state := committedState{stats: Stats{Revision: 1, CompactedRevision: -1}}
@@ -222,6 +231,9 @@ func (s *Store) Flush() error {
 // that holds every batch committed before the call and possibly later ones.
 // Its *.sst and *.blob files are hard links. It does not block the writer.
 func (s *Store) Checkpoint(directory string) error {
+	if s.IsPartial() {
+		return ErrPartial
+	}
 	current, err := s.acquireSnapshot()
 	if err != nil {
 		return err

@@ -36,6 +36,8 @@ type Options struct {
 	Deterministic bool
 	// ReadOnly opens an existing directory, such as a checkpoint, for reading.
 	ReadOnly bool
+	// Partial is required if Directory has the file PartialMarkerName.
+	Partial PartialFiles
 	// Logger defaults to a logger that discards its output.
 	Logger *slog.Logger
 	// OnFailure, if set, receives the first ErrStorage, on any goroutine. It

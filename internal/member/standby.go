@@ -1,0 +1,73 @@
+package member
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/replica/registry"
+)
+
+const (
+	standbyPollInterval = 100 * time.Millisecond
+	// linkTimeout is how long a member without peer links waits for those whose records are live.
+	linkTimeout = time.Second
+	// A member whose input or entries wait for busyLocalDelay has no room for more clients.
+	busyLocalDelay = 25 * time.Millisecond
+)
+
+// waitUntilNeeded keeps clients away from a partial state, whose reads are slower, while
+// the members that have all data can serve them. A member that has begun to serve goes on.
+func (m *member) waitUntilNeeded(ctx context.Context, g *generation) {
+	defer m.listener.SetStopReason(nil)
+	for startedAt := time.Now(); g.State().Store().IsPartial(); {
+		groupSize := g.Log().Status().GroupSize
+		census := takeStandbyCensus(m.registry.GetRecords(), m.id, m.store.EstimateTime())
+		if groupSize > 1 || time.Since(startedAt) >= linkTimeout {
+			census.limitToGroup(groupSize)
+		}
+		if census.isMemberNeeded() {
+			m.logger.Info("serving before all data is local", "whole_members", census.wholeCount, "busy_members", census.busyCount, "other_members", census.otherCount)
+			return
+		}
+		progress := g.GetDownloadProgress()
+		m.listener.SetStopReason(fmt.Errorf("the member is downloading its data (%d MiB and about %v left), and other members have room for its clients",
+			progress.RemainingBytes>>20, progress.RemainingTime.Round(time.Second)))
+		if !sleep(ctx, standbyPollInterval) {
+			return
+		}
+	}
+}
+
+// standbyCensus counts the live members, as one with a partial state sees them.
+type standbyCensus struct {
+	// wholeCount members serve with all data, and busyCount of those have no room. otherCount is the rest, with this member.
+	wholeCount, busyCount, otherCount int
+}
+
+func takeStandbyCensus(records []registry.Record, ownID uint64, now time.Time) standbyCensus {
+	census := standbyCensus{otherCount: 1}
+	for _, record := range records {
+		switch {
+		case record.ID == ownID || !record.IsLive(now):
+		case !record.IsReady || record.IsLagging || record.RestoringCheckpointID != 0:
+			census.otherCount++
+		default:
+			if census.wholeCount++; record.Statistics[registry.LocalDelayStatistic] >= busyLocalDelay.Seconds() {
+				census.busyCount++
+			}
+		}
+	}
+	return census
+}
+
+// limitToGroup counts as whole only members among the groupSize that exchange messages, because the record of a crashed member stays live for a while.
+func (c *standbyCensus) limitToGroup(groupSize int) {
+	lostCount := c.wholeCount - max(min(c.wholeCount, groupSize-c.otherCount), 0)
+	c.wholeCount, c.otherCount = c.wholeCount-lostCount, c.otherCount+lostCount
+}
+
+// isMemberNeeded is true if fewer than half of the members are whole, or at least half of those are busy.
+func (c standbyCensus) isMemberNeeded() bool {
+	return c.wholeCount < c.otherCount || 2*c.busyCount >= c.wholeCount
+}
