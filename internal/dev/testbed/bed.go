@@ -81,6 +81,9 @@ func (b *bed) run(ctx context.Context, report func(result) error, reportRecovery
 			return err
 		}
 	}
+	if b.readsSteps {
+		return b.runSteps(ctx, os.Stdin, report)
+	}
 	for index, scale := range b.scales {
 		for entryIndex, noisyEntry := range b.noisyEntries {
 			r, err := b.measureScale(ctx, fmt.Sprintf("%d-%gx", index*len(b.noisyEntries)+entryIndex, scale), scale, noisyEntry)

@@ -49,6 +49,7 @@ type options struct {
 
 	memberCores, probeCores, storeCores, logOnlyCores, generatorCores, preloadCores coreList
 
+	readsSteps   bool
 	noisyEntries []string
 	// noisyCores is unused without a noisy client.
 	noisyCores coreList
@@ -88,6 +89,7 @@ func parseOptions(arguments []string) (options, error) {
 	flags.StringVar(&o.memberFlags, "member-flags", "", "further `flags` of the measured member's tailrace serve")
 	flags.StringVar(&o.loadFlags, "load-flags", "", "further `flags` of the generator's tailrace bench")
 	flags.StringSliceVar(&o.noisyEntries, "noisy", []string{noNoise}, "`subcommands` of tailrace bench noisy beside which each scale is measured in turn; + joins those that run together")
+	flags.BoolVar(&o.readsSteps, "steps", false, "after the preload, read steps from standard input instead of measuring --scales")
 	flags.Var(&o.noisyCores, "noisy-cores", "cores of the noisy clients")
 	flags.Var(&o.memberCores, "member-cores", "cores of the measured member")
 	flags.Var(&o.preloadCores, "preload-cores", "preload with the member on these cores and without caps, and then restart it")
