@@ -55,6 +55,7 @@ type fixture struct {
 	initialSettings command.Settings
 	// checkpointInterval and logRetention apply to members that start afterwards.
 	checkpointInterval, logRetention time.Duration
+	chunkSize                        int64
 }
 
 type testMember struct {
@@ -116,7 +117,7 @@ func runSimulation(t testing.TB, seed uint64, memberCount int, test func(f *fixt
 	simulation := simscheduler.New(seed)
 	defer simulation.Close()
 	require.NoError(t, simulation.Run(func(ctx context.Context) {
-		f := &fixture{Simulation: simulation, t: t, ctx: ctx, bucket: simstore.NewBucket(simulation), checkpointInterval: 2 * time.Second, logRetention: logRetention}
+		f := &fixture{Simulation: simulation, t: t, ctx: ctx, bucket: simstore.NewBucket(simulation), checkpointInterval: 2 * time.Second, logRetention: logRetention, chunkSize: 256}
 		f.initialSettings = identity.InitialSettings
 		f.setClusterID(identity.ClusterID)
 		for range memberCount {
@@ -160,7 +161,7 @@ func (f *fixture) startMember(member *testMember) {
 	config := replica.Config{
 		Scheduler: member.process, Store: member.client, Clock: member.client, Directory: dataDirectory, Logger: f.newLogger(member),
 		Identity: identity, MemberID: registry.DeriveMemberID(member.name), Deterministic: true,
-		Checkpoints: checkpoint.Policy{Interval: f.checkpointInterval, ChunkSize: 256, UploadRate: member.uploadRate}, LogRetention: f.logRetention,
+		Checkpoints: checkpoint.Policy{Interval: f.checkpointInterval, ChunkSize: f.chunkSize, UploadRate: member.uploadRate}, LogRetention: f.logRetention,
 		FS: errorfs.Wrap(member.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			isFilled := member.fillingName != "" && member.hasFile(member.fillingName) && strings.Contains(operation.Path, "state/")
 			if (isFilled || member.isDiskFull.Load()) && (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) {

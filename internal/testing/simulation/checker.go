@@ -254,8 +254,8 @@ func (c *checker) checkBarrier(g *generation, start requestStart) {
 	}
 }
 
-// checkRange checks the answer to a read of all keys.
-func (c *checker) checkRange(g *generation, request *pb.RangeRequest, minimumRevision int64, response *pb.RangeResponse, err error) {
+// checkRange checks the answer to a read of all keys. shownRevision is g.minimumRevision when the read opened its view.
+func (c *checker) checkRange(g *generation, request *pb.RangeRequest, minimumRevision, shownRevision int64, response *pb.RangeResponse, err error) {
 	w, name := c.simulatedCluster, g.process.name
 	switch {
 	case errors.Is(err, rpctypes.ErrGRPCCompacted) && request.Revision > 0 && request.Revision < w.oracle.reference.compactedRevision:
@@ -271,10 +271,10 @@ func (c *checker) checkRange(g *generation, request *pb.RangeRequest, minimumRev
 	if revision < minimumRevision {
 		w.failf(propertyFreshReads, "%s read revision %d, below the client's minimum %d", name, revision, minimumRevision)
 	}
-	if revision < g.minimumRevision {
-		w.failf(propertyAgreement, "%s shows revision %d after revision %d", name, revision, g.minimumRevision)
+	if revision < shownRevision {
+		w.failf(propertyAgreement, "%s shows revision %d after revision %d", name, revision, shownRevision)
 	}
-	g.minimumRevision, c.exposedRevision = revision, max(c.exposedRevision, revision)
+	g.minimumRevision, c.exposedRevision = max(g.minimumRevision, revision), max(c.exposedRevision, revision)
 
 	var actual []keyVersion
 	for _, kv := range response.Kvs {

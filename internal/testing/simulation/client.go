@@ -14,6 +14,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 const (
@@ -100,6 +101,9 @@ func (c *client) drawPastRevision() int64 { return 1 + c.simulatedCluster.Random
 // newPut returns a request with a unique value. Pebble stores the long ones in separate files.
 func (c *client) newPut(key []byte) *pb.PutRequest {
 	padding := strings.Repeat(".", chooseOne(c.simulatedCluster.Random, 0, 0, 0, 80))
+	if c.simulatedCluster.scenario.HasLargeValues {
+		padding = "." + drawIncompressiblePadding(c.simulatedCluster.Random)
+	}
 	return &pb.PutRequest{Key: key, Value: fmt.Appendf(nil, "value-%d%s", c.simulatedCluster.newOperationID(), padding)}
 }
 
@@ -186,8 +190,14 @@ func (c *client) newRead(request *pb.RangeRequest, minimumRevision int64) handle
 			}
 			w.checker.checkBarrier(g, start)
 		}
+		// A read of a partial state may wait, so a later one can end first.
+		shownRevision, isPartial := g.minimumRevision, g.State().Store().IsPartial()
 		response, err := g.State().Range(auth.Identity{}, request, 0)
-		w.checker.checkRange(g, request, minimumRevision, response, err)
+		if isPartial && (err == nil || errors.Is(err, mvcc.ErrValueUnavailable) || errors.Is(err, mvcc.ErrDownloadStopped)) &&
+			!c.recordAnswer(g, "read of a partial state", c.name, start, err) {
+			return false
+		}
+		w.checker.checkRange(g, request, minimumRevision, shownRevision, response, err)
 		c.revision = max(c.revision, response.GetHeader().GetRevision())
 		clear(c.modRevisions)
 		for _, kv := range response.GetKvs() {

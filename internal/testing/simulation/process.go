@@ -16,6 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/replica/backfill"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
@@ -186,6 +187,8 @@ func (p *process) runGenerations(ctx context.Context) error {
 			p.logger.Info("restoring after a gap in the log", "error", err)
 		case errors.Is(err, log.ErrTruncated):
 			p.logger.Info("restoring after a truncation", "error", err)
+		case errors.As(err, new(*backfill.ChunkError)):
+			p.logger.Info("restoring after the loss of a checkpoint", "error", err)
 		case p.member.wasDiskDamaged:
 			p.logger.Info("restoring after disk damage", "error", err)
 		default:

@@ -40,9 +40,10 @@ type scenario struct {
 	// LinkRate applies to each member's link to its peers and the store.
 	LinkRate simlink.Rate
 
-	ClientCount  int
-	KeyCount     int
-	MaxThinkTime time.Duration
+	ClientCount    int
+	KeyCount       int
+	MaxThinkTime   time.Duration
+	HasLargeValues bool
 	// HasMemorySnapshot implies HasBusyReaders, and replaces all other faults.
 	HasBusyReaders, HasMemorySnapshot bool
 
@@ -132,7 +133,9 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 	} else if s.HasPeers && s.MemberCount > 1 && s.Duration < time.Minute && random.IntN(3) == 0 {
 		s.addBusyReaders(random)
 	}
-	if seed >= FirstCappedSeed {
+	if seed >= FirstDownloadSeed {
+		s.focusOnDownloads(random)
+	} else if seed >= FirstCappedSeed {
 		s.capLinks(random)
 	} else if seed >= FirstFleetSeed {
 		s.addFollowers(random)
