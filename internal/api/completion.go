@@ -47,10 +47,12 @@ func (s *Server) completeResult(ctx context.Context, proposal command.Command, a
 	}
 	defer deferred.Release()
 	result = state.Result{}
-	err = runRead(ctx, func(maxBytes int64) (err error) {
+	err = runRead(ctx, func(maxBytes int64) error {
 		s.waitForReadDebts(ctx)
-		result.Response, err = s.state.ReadResponse(s.withScanTurns(ctx), deferred, maxBytes)
-		return err
+		return repeatWhileUnavailable(ctx, func() (err error) {
+			result.Response, err = s.state.ReadResponse(s.withScanTurns(ctx), deferred, maxBytes)
+			return err
+		})
 	})
 	// The write has taken effect, so its error must not look like a refusal.
 	if err != nil && ctx.Err() == nil && status.Code(err) == codes.ResourceExhausted {

@@ -76,6 +76,9 @@ func (s *maintenanceService) HashKV(ctx context.Context, request *pb.HashKVReque
 	if _, err := s.authorizeAfterBarrier(ctx, (*auth.State).CheckAdmin); err != nil {
 		return nil, err
 	}
+	if err := s.waitForWholeState(ctx); err != nil {
+		return nil, err
+	}
 	view, err := s.state.Store().NewView()
 	if err != nil {
 		return nil, err

@@ -28,6 +28,9 @@ func (s *Server) runSnapshotRead(ctx context.Context, read func() error) error {
 // call. Its size is unknown in advance, so RemainingBytes stays 0.
 func (s *maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
 	identity, err := s.authorizeAfterBarrier(stream.Context(), (*auth.State).CheckAdmin)
+	if err == nil {
+		err = s.waitForWholeState(stream.Context())
+	}
 	if err != nil {
 		return err
 	}

@@ -299,7 +299,7 @@ func takeCensus(records []registry.Record, ownID uint64, now time.Time, ownPosit
 		case !record.IsLive(now):
 		case record.IsLagging:
 			census.laggingCount++
-		case !record.IsReady || record.RestoringCheckpointID != 0: // A partial state may take no clients.
+		case !record.IsReady || record.IsStandby():
 			unreadyCount++
 		default:
 			if readyCount++; record.AppliedPosition > ownPosition && now.Sub(record.WrittenAt) < recentRecordAge {

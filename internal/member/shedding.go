@@ -51,7 +51,7 @@ func (t *returnTracker) observeRecords(records []registry.Record, ownID uint64, 
 	peers := map[uint64]servingPeer{}
 	for _, record := range records {
 		count, hasCount := record.Statistics[sheddableConnectionsStatistic]
-		if record.ID == ownID || !hasCount || !record.IsLive(storeTime) || !record.IsReady || record.IsLagging {
+		if record.ID == ownID || !hasCount || !record.IsLive(storeTime) || !record.IsReady || record.IsLagging || record.IsStandby() {
 			continue
 		}
 		peer, isKnown := t.peers[record.Incarnation]

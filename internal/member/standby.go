@@ -28,6 +28,7 @@ func (m *member) waitUntilNeeded(ctx context.Context, g *generation) {
 		}
 		if census.isMemberNeeded() {
 			m.logger.Info("serving before all data is local", "whole_members", census.wholeCount, "busy_members", census.busyCount, "other_members", census.otherCount)
+			m.registry.MarkServingEarly()
 			return
 		}
 		progress := g.GetDownloadProgress()

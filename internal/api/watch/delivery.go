@@ -3,9 +3,11 @@ package watch
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/mem"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
@@ -84,6 +86,9 @@ func (s *stream) deliverRound(ctx context.Context) error {
 	return s.reportProgress(revision, isComplete)
 }
 
+// fetchRetryDelay follows a failure to fetch a value of a partial state.
+const fetchRetryDelay = 10 * time.Millisecond
+
 // deliver sends w's events in a prefix of span, and returns the rest of span.
 func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (rest revisionSpan, err error) {
 	// A client that does not read must not be given more, on any of its streams.
@@ -105,6 +110,10 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 	err = c.collect(ctx, w, collected)
 	if errors.Is(err, mvcc.ErrCompacted) || isCompacted && (len(c.events) > 0 || c.isBeforeLargeRevision) {
 		return revisionSpan{}, s.stopCompactedWatcher(w)
+	}
+	if errors.Is(err, mvcc.ErrValueUnavailable) {
+		// The watcher falls behind. An error would make the client create all watchers of the stream again.
+		return span, scheduler.System{}.Sleep(ctx, fetchRetryDelay)
 	}
 	if err != nil {
 		return revisionSpan{}, err

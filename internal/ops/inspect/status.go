@@ -43,7 +43,7 @@ type MemberStatus struct {
 	Zone       string   `json:"zone"`
 	Version    string   `json:"version"`
 	ClientURLs []string `json:"client_urls"`
-	// State is serving, lagging, starting, restoring, blocked, stopped or silent.
+	// State is serving, standby, lagging, starting, restoring, blocked, stopped or silent.
 	State           string    `json:"state"`
 	ReportedAt      time.Time `json:"reported_at"`
 	AppliedPosition uint64    `json:"applied_position"`
@@ -60,6 +60,8 @@ type MemberStatus struct {
 	CallLatencySeconds float64 `json:"call_latency_seconds"`
 	// SlowReason is empty unless the member lags, or is much slower than the others.
 	SlowReason string `json:"slow_reason,omitempty"`
+	// Download is nil unless the member is downloading a checkpoint.
+	Download *DownloadStatus `json:"download,omitempty"`
 }
 
 // LogStatus describes the retained log. Beyond 16,000 entries, EntryCount and Bytes are estimated from samples.
@@ -170,6 +172,7 @@ func (s *Status) addMember(record registry.Record, objects []logstore.ObjectInfo
 	if member.State == "lagging" {
 		member.SlowReason = "it does not keep up with the log; its own log says why"
 	}
+	member.Download = s.describeDownload(record)
 	member.WinRate = float64(member.WinCount) / float64(max(member.ClaimCount, 1))
 	tail := s.Log.Tail
 	if record.IsLive(s.Time) {
@@ -193,6 +196,8 @@ func classifyMember(record registry.Record, now time.Time) string {
 		return "silent"
 	case record.IsLagging:
 		return "lagging"
+	case record.IsStandby():
+		return "standby"
 	case record.IsReady:
 		return "serving"
 	case record.RestoringCheckpointID != 0:

@@ -41,6 +41,7 @@ func (s Status) WriteTable(output io.Writer) error {
 		if m.SlowReason != "" {
 			fmt.Fprintf(table, "\nSlow\t%s: %s", commandline.EscapeText(m.Name), m.SlowReason)
 		}
+		writeDownload(table, m)
 	}
 	fmt.Fprintf(table, "\nRequests\t%.1f PUT/s, %.1f GET/s: about $%.0f a month\n", s.Requests.PutsPerSecond, s.Requests.GetsPerSecond, s.Requests.DollarsPerMonth)
 	fmt.Fprintf(table, "Transfer\t%.1f MB/s between zones: about $%.0f a month\n", s.Transfer.BytesPerSecond/1e6, s.Transfer.DollarsPerMonth)

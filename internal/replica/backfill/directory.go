@@ -1,6 +1,6 @@
 // Package backfill lets a member use a checkpoint before it has the values in its blob files.
 // CreateDatabase downloads everything else. A Download then fetches the blocks that readers
-// need, and fills the remaining holes in the background. See journal/serving-during-download.md.
+// need, and fills the remaining holes in the background. See journal/lazy-restore.md.
 package backfill
 
 import (

@@ -1,7 +1,9 @@
 package recovery_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/base/localfs"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
@@ -198,6 +202,7 @@ func TestRestartContinuesTheDownload(t *testing.T) {
 			runPartialFixture(t, func(f *partialFixture) {
 				totalBytes := f.partial.replica.GetDownloadProgress().RemainingBytes
 				f.writeUntil(f.whole, "half is local", func() bool { return f.partial.replica.GetDownloadProgress().RemainingBytes < totalBytes/2 })
+				require.NoError(f.t, localfs.SyncDirectory(f.partial.fs, "/")) // It holds the data directory.
 				disk := f.partial.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(0, 0))})
 				f.partial.stop()
 				f.partial.fs, f.requestedKeys = disk, nil
@@ -225,6 +230,24 @@ func TestCheckpointIsHeldUntilTheDownloadEnds(t *testing.T) {
 	})
 }
 
+// findChunkOfLastValue returns a chunk of the checkpoint that is being downloaded, which is among the last to arrive.
+func (f *partialFixture) findChunkOfLastValue() (key string, body []byte) {
+	marker, err := f.partial.fs.Open(dataDirectory + "/state/" + mvcc.PartialMarkerName)
+	require.NoError(f.t, err)
+	defer marker.Close()
+	encoded, err := io.ReadAll(marker)
+	require.NoError(f.t, err)
+	manifest, err := checkpoint.DecodeManifest(encoded)
+	require.NoError(f.t, err)
+	for _, chunk := range manifest.ListChunks() {
+		if body, _ := f.bucket.Lookup(chunk.Key); isValueChunk(chunk.Key) && bytes.Contains(body, newLargeValue(largeValueCount - 1)[:16]) {
+			return chunk.Key, body
+		}
+	}
+	require.FailNow(f.t, "no chunk holds the last value")
+	return "", nil
+}
+
 func TestDamagedChunkRestartsTheRestoreFromTheOtherCheckpoint(t *testing.T) {
 	for name, damage := range map[string]func(f *partialFixture, key string, body []byte){
 		"missing":   func(f *partialFixture, key string, _ []byte) { f.bucket.Remove(key) },
@@ -233,13 +256,7 @@ func TestDamagedChunkRestartsTheRestoreFromTheOtherCheckpoint(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runPartialFixture(t, func(f *partialFixture) {
-				isOfLargestFile := func(key string) bool { return strings.HasSuffix(key, ".blob.3") }
-				for !slices.ContainsFunc(f.requestedKeys, isOfLargestFile) {
-					f.sleepFor(100 * time.Millisecond)
-				}
-				key := strings.TrimSuffix(f.requestedKeys[slices.IndexFunc(f.requestedKeys, isOfLargestFile)], "3") + "42"
-				body, exists := f.bucket.Lookup(key)
-				require.True(f.t, exists)
+				key, body := f.findChunkOfLastValue()
 				damage(f, key, body)
 				_, err := f.readLargeValues()
 				require.ErrorIs(f.t, err, mvcc.ErrValueUnavailable)
@@ -258,6 +275,6 @@ func TestPartialStateIsNotTakenForAWholeOne(t *testing.T) {
 		require.ErrorIs(f.t, err, mvcc.ErrPartial)
 		// An older release has only Pebble's own checks.
 		_, err = pebble.Open(dataDirectory+"/state", &pebble.Options{FS: f.partial.fs, ReadOnly: true})
-		require.ErrorContains(f.t, err, mvcc.PartialMarkerName)
+		require.ErrorContains(f.t, err, `invalid marker filename: "partial-download"`)
 	})
 }

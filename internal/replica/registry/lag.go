@@ -18,3 +18,11 @@ func (r *Registry) SetLagging(isLagging bool) {
 		r.heartbeatRequested.Notify()
 	}
 }
+
+// MarkServingEarly sets Progress.IsServingEarly. SetProgress clears it once the member is whole or no longer ready.
+func (r *Registry) MarkServingEarly() {
+	r.mutex.Lock()
+	r.progress.IsServingEarly = true
+	r.mutex.Unlock()
+	r.heartbeatRequested.Notify()
+}

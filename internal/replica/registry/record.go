@@ -99,6 +99,8 @@ type Progress struct {
 	IsDiskShort bool `json:"disk_short,omitempty"`
 	// IsLagging is set while the member does not keep up with the log.
 	IsLagging bool `json:"lagging,omitempty"`
+	// IsServingEarly is set once the member takes clients although its state is partial.
+	IsServingEarly bool `json:"serving_early,omitempty"`
 	// DamagedCheckpointIDs are the last checkpoints that the member could not restore.
 	DamagedCheckpointIDs [2]uint64 `json:"damaged_checkpoint_ids,omitzero"`
 	// DamagedPosition is a log position that the member cannot read, or 0.
@@ -107,7 +109,13 @@ type Progress struct {
 
 func (p Progress) hasOtherPhase(other Progress) bool {
 	return p.IsReady != other.IsReady || p.IsDiskShort != other.IsDiskShort || p.IsHashConfirmed != other.IsHashConfirmed || p.DamagedPosition != other.DamagedPosition ||
-		p.IsLagging != other.IsLagging || p.RestoringCheckpointID != other.RestoringCheckpointID || p.DamagedCheckpointIDs != other.DamagedCheckpointIDs
+		p.IsLagging != other.IsLagging || p.RestoringCheckpointID != other.RestoringCheckpointID || p.DamagedCheckpointIDs != other.DamagedCheckpointIDs ||
+		p.IsServingEarly != other.IsServingEarly
+}
+
+// IsStandby reports whether the member has caught up, but takes no clients until its download ends or it is needed.
+func (p Progress) IsStandby() bool {
+	return p.IsReady && p.RestoringCheckpointID != 0 && !p.IsServingEarly
 }
 
 // Record is a member's object in the bucket. Its times are the store's.

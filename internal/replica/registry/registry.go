@@ -112,6 +112,7 @@ func (r *Registry) SetProgress(progress Progress) {
 	r.mutex.Lock()
 	previous := r.progress
 	progress.IsDiskShort, progress.IsLagging = previous.IsDiskShort, previous.IsLagging
+	progress.IsServingEarly = previous.IsServingEarly && (progress.IsReady || !previous.IsReady) && progress.RestoringCheckpointID != 0
 	r.progress = progress
 	r.mutex.Unlock()
 	if progress.hasOtherPhase(previous) {

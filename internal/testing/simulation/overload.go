@@ -15,7 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
-// FirstCappedSeed and all higher seeds limit the bandwidth of each member.
+// FirstCappedSeed and the further seeds below FirstDownloadSeed limit the bandwidth of each member.
 const FirstCappedSeed = 2_000_000_000
 
 const propertyRecovery property = "overload ends with its cause"

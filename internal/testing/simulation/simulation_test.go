@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	fixedSeedCount  = 165
-	fleetSeedCount  = 24
-	replaySeedCount = 20
+	fixedSeedCount    = 165
+	fleetSeedCount    = 24
+	downloadSeedCount = 16
+	replaySeedCount   = 20
 )
 
 // expectedEvents are the rare branches that the fixed seeds must reach. If one
@@ -23,6 +24,7 @@ var expectedEvents = []string{
 	"answer: failed comparison",
 	"answer: failed read",
 	"answer: failed write",
+	"answer: read of a partial state",
 	"apply: deferred deletion",
 	"apply: duplicate batch",
 	"apply: expiry void by renewal",
@@ -40,6 +42,7 @@ var expectedEvents = []string{
 	"claim: unknown outcome",
 	"fault: refused writes",
 	"fault: short stalls",
+	"log: all data is local",
 	"log: restored a checkpoint",
 	"log: restoring after a truncation",
 	"read: shared proof",
@@ -47,11 +50,13 @@ var expectedEvents = []string{
 }
 
 func TestFixedSeeds(t *testing.T) {
-	results := make([]simulation.Result, fixedSeedCount+fleetSeedCount)
+	results := make([]simulation.Result, fixedSeedCount+fleetSeedCount+downloadSeedCount)
 	t.Run("seed", func(t *testing.T) {
 		for index := range results {
 			seed := uint64(index + 1)
-			if index >= fixedSeedCount {
+			if index >= fixedSeedCount+fleetSeedCount {
+				seed += simulation.FirstDownloadSeed - fixedSeedCount - fleetSeedCount
+			} else if index >= fixedSeedCount {
 				seed += simulation.FirstFleetSeed - fixedSeedCount
 			}
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {

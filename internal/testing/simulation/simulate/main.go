@@ -33,7 +33,7 @@ type summary struct {
 }
 
 func main() {
-	firstSeed := flag.Uint64("first-seed", 1, fmt.Sprint("the first seed to run; those from ", simulation.FirstFleetSeed, " have followers, and those from ", simulation.FirstCappedSeed, " capped links"))
+	firstSeed := flag.Uint64("first-seed", 1, fmt.Sprint("the first seed to run; those from ", simulation.FirstFleetSeed, " have followers, those from ", simulation.FirstCappedSeed, " capped links, and those from ", simulation.FirstDownloadSeed, " partial states"))
 	seedCount := flag.Uint64("seeds", 1000, "the number of consecutive seeds to run")
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run at once")
 	maxFailures := flag.Int("max-failures", 10, "stop after this many failed seeds")

@@ -1,0 +1,43 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+)
+
+const partialPollInterval = 100 * time.Millisecond
+
+var errPartialState = status.Error(codes.Unavailable, "tailrace: this call needs all data, and the member is still downloading it; `tailrace status` shows the time left")
+
+// waitForWholeState precedes a read of all values, which would use up the cluster's ranged GETs.
+// It fails just before the deadline of ctx, so that the client learns the cause.
+func (s *Server) waitForWholeState(ctx context.Context) error {
+	for s.state.Store().IsPartial() {
+		if deadline, isSet := ctx.Deadline(); isSet && time.Until(deadline) < 3*partialPollInterval {
+			return errPartialState
+		}
+		if err := (scheduler.System{}).Sleep(ctx, partialPollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// repeatWhileUnavailable is for the response of a write that has taken effect, which the client cannot simply request again.
+func repeatWhileUnavailable(ctx context.Context, read func() error) error {
+	for {
+		if err := read(); !errors.Is(err, mvcc.ErrValueUnavailable) {
+			return err
+		}
+		if err := (scheduler.System{}).Sleep(ctx, partialPollInterval); err != nil {
+			return err
+		}
+	}
+}
