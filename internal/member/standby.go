@@ -10,7 +10,7 @@ import (
 
 const (
 	standbyPollInterval = 100 * time.Millisecond
-	// linkTimeout is how long a member without peer links waits for those whose records are live.
+	// linkTimeout is how long the member may lack links to whole members before it counts them as lost.
 	linkTimeout = time.Second
 	// A member whose input or entries wait for busyLocalDelay has no room for more clients.
 	busyLocalDelay = 25 * time.Millisecond
@@ -19,12 +19,16 @@ const (
 // waitUntilNeeded keeps clients away from a partial state, whose reads are slower, while
 // the members that have all data can serve them. A member that has begun to serve goes on.
 func (m *member) waitUntilNeeded(ctx context.Context, g *generation) {
+	if g.State().Store().IsPartial() {
+		m.registry.RequestRefresh()
+	}
 	defer m.listener.SetStopReason(nil)
-	for startedAt := time.Now(); g.State().Store().IsPartial(); {
-		groupSize := g.Log().Status().GroupSize
+	for linkedAt := time.Now(); g.State().Store().IsPartial(); {
 		census := takeStandbyCensus(m.registry.GetRecords(), m.id, m.store.EstimateTime())
-		if groupSize > 1 || time.Since(startedAt) >= linkTimeout {
-			census.limitToGroup(groupSize)
+		if linked := census.limitToGroup(g.Log().Status().GroupSize); !linked.isMemberNeeded() {
+			linkedAt = time.Now()
+		} else if time.Since(linkedAt) >= linkTimeout {
+			census = linked
 		}
 		if census.isMemberNeeded() {
 			m.logger.Info("serving before all data is local", "whole_members", census.wholeCount, "busy_members", census.busyCount, "other_members", census.otherCount)
@@ -63,9 +67,10 @@ func takeStandbyCensus(records []registry.Record, ownID uint64, now time.Time) s
 }
 
 // limitToGroup counts as whole only members among the groupSize that exchange messages, because the record of a crashed member stays live for a while.
-func (c *standbyCensus) limitToGroup(groupSize int) {
+func (c standbyCensus) limitToGroup(groupSize int) standbyCensus {
 	lostCount := c.wholeCount - max(min(c.wholeCount, groupSize-c.otherCount), 0)
 	c.wholeCount, c.otherCount = c.wholeCount-lostCount, c.otherCount+lostCount
+	return c
 }
 
 // isMemberNeeded is true if fewer than half of the members are whole, or at least half of those are busy.

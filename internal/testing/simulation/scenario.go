@@ -133,11 +133,12 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 	} else if s.HasPeers && s.MemberCount > 1 && s.Duration < time.Minute && random.IntN(3) == 0 {
 		s.addBusyReaders(random)
 	}
-	if seed >= FirstDownloadSeed {
+	switch {
+	case seed >= FirstDownloadSeed:
 		s.focusOnDownloads(random)
-	} else if seed >= FirstCappedSeed {
+	case seed >= FirstCappedSeed:
 		s.capLinks(random)
-	} else if seed >= FirstFleetSeed {
+	case seed >= FirstFleetSeed:
 		s.addFollowers(random)
 	}
 	return s

@@ -1,0 +1,194 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+)
+
+// These values exceed the size up to which a checkpoint is downloaded whole.
+const (
+	largeValueCount, largeValueBytes = 10_000, 8 << 10
+	largeValuesPerTxn                = 100
+	wholeMessage                     = `msg="all data is local"`
+)
+
+func formatLargeKey(index int) string { return fmt.Sprintf("large/%05d", index) }
+
+func newLargeValue(index int) string {
+	value := make([]byte, largeValueBytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(index), byte(index >> 8)}).Read(value)
+	return string(value)
+}
+
+// partialFixture sends the requests of restarted members through a gateway that can hold back the values of a checkpoint.
+type partialFixture struct {
+	*fixture
+	holdsChunks, failsRanges atomic.Bool
+}
+
+func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
+	f := &partialFixture{fixture: startFixture(t, memberCount, nil)}
+	client := f.Members[0].NewClient()
+	for first := 0; first < largeValueCount; first += largeValuesPerTxn {
+		var puts []clientv3.Op
+		for index := first; index < first+largeValuesPerTxn; index++ {
+			puts = append(puts, clientv3.OpPut(formatLargeKey(index), newLargeValue(index)))
+		}
+		_, err := client.Txn(t.Context()).Then(puts...).Commit()
+		require.NoError(t, err)
+	}
+	f.writeUntilTruncated(f.Members...)
+
+	storeURL, err := url.Parse(f.Store.Endpoint)
+	require.NoError(t, err)
+	forwarder := httputil.NewSingleHostReverseProxy(storeURL)
+	forwarder.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet && strings.Contains(request.URL.Path, ".blob.") && !strings.Contains(request.URL.Path, ".units") {
+			var first, last int
+			_, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+			isChunk := err != nil || last-first > 1<<20
+			if !isChunk && f.failsRanges.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			for isChunk && f.holdsChunks.Load() && request.Context().Err() == nil {
+				time.Sleep(pollInterval)
+			}
+		}
+		forwarder.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(func() {
+		f.holdsChunks.Store(false)
+		gateway.Close()
+	})
+	for _, member := range f.Members {
+		member.ServeFlags = append(member.ServeFlags[:len(member.ServeFlags):len(member.ServeFlags)], "--s3-endpoint", gateway.URL)
+	}
+	f.holdsChunks.Store(true)
+	return f
+}
+
+func (f *partialFixture) requireLargeValues(member *testcluster.Member, first, count int) {
+	f.t.Helper()
+	response, err := member.NewClient().Get(f.t.Context(), formatLargeKey(first), clientv3.WithRange(formatLargeKey(first+count)))
+	require.NoError(f.t, err)
+	require.Len(f.t, response.Kvs, count)
+	for offset, keyValue := range response.Kvs {
+		require.True(f.t, newLargeValue(first+offset) == string(keyValue.Value), "value of %s", keyValue.Key)
+	}
+}
+
+func (f *partialFixture) finishDownloads(members ...*testcluster.Member) {
+	f.t.Helper()
+	f.holdsChunks.Store(false)
+	for _, member := range members {
+		testassert.WaitUntil(f.t, member.Name+" has all data", func() bool { return strings.Contains(member.ReadLog(), wholeMessage) })
+		member.WaitReady()
+		f.requireLargeValues(member, 0, largeValueCount)
+	}
+	f.requireWrites(members...)
+}
+
+func TestWipedMembersServeDuringTheDownload(t *testing.T) {
+	f := startPartialFixture(t, 3)
+	for _, member := range f.Members {
+		member.Wipe()
+	}
+	for _, member := range f.Members {
+		member.Start()
+	}
+	f.WaitReady()
+	f.startWriters(f.Members...)
+	member, ctx := f.Members[0], t.Context()
+	client := member.NewClient()
+	f.requireLargeValues(member, 0, 100)
+
+	// Every member needs these values to apply, and the watch needs the previous ones.
+	watch := f.Members[1].NewClient().Watch(ctx, "large/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithCreatedNotify())
+	require.True(t, (<-watch).Created)
+	const firstSwapped, swapCount = 2000, 50
+	var swaps errgroup.Group
+	for index := firstSwapped; index < firstSwapped+swapCount; index++ {
+		swaps.Go(func() error {
+			key, value := formatLargeKey(index), newLargeValue(index)
+			response, err := client.Txn(ctx).If(clientv3.Compare(clientv3.Value(key), "=", value)).Then(clientv3.OpPut(key, value)).Commit()
+			if err == nil && !response.Succeeded {
+				err = errors.New("the comparison of " + key + " failed")
+			}
+			return err
+		})
+	}
+	require.NoError(t, swaps.Wait())
+	for count := 0; count < swapCount; {
+		response := <-watch
+		require.NoError(t, response.Err())
+		for _, event := range response.Events {
+			require.Equal(t, event.Kv.Value, event.PrevKv.Value)
+			count++
+		}
+	}
+
+	f.failsRanges.Store(true)
+	_, err := pb.NewKVClient(client.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte(formatLargeKey(4000)), RangeEnd: []byte(formatLargeKey(6000))})
+	require.ErrorContains(t, err, "still downloading")
+	f.failsRanges.Store(false)
+
+	f.Members[1].Pause()
+	member.Restart()
+	f.Members[1].Resume()
+	f.requireLargeValues(member, 4000, 100)
+	require.Equal(t, 1, strings.Count(member.ReadLog(), restoredMessage), "a restart continues the download")
+
+	time.AfterFunc(time.Second, func() { f.holdsChunks.Store(false) })
+	backup, err := member.NewClient().Snapshot(ctx)
+	require.NoError(t, err)
+	_, err = io.CopyN(io.Discard, backup, 1)
+	require.NoError(t, err)
+	require.False(t, f.holdsChunks.Load(), "a backup waits for the download")
+	size, err := io.Copy(io.Discard, backup)
+	require.NoError(t, err)
+	require.Greater(t, size, int64(largeValueCount*largeValueBytes))
+	f.finishDownloads(f.Members...)
+}
+
+func TestSingleReplacementServesEarlyOnlyWhenItIsNeeded(t *testing.T) {
+	f := startPartialFixture(t, 3)
+	f.startWriters(f.Members[1])
+	member := f.Members[0]
+	member.Wipe()
+	member.Start()
+	testassert.WaitUntil(t, "the member has caught up", func() bool {
+		response, err := http.Get(member.Endpoint() + "/readyz?verbose") //nolint:noctx // WaitUntil bounds the test.
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		// On a loaded machine the others may have no room.
+		return strings.Contains(string(body), "other members have room") || strings.Contains(member.ReadLog(), "serving before all data is local")
+	})
+	require.NotContains(t, member.ReadLog(), "whole_members=2 busy_members=0")
+	f.Members[2].Kill()
+	member.WaitReady()
+	f.requireLargeValues(member, 0, 100)
+	require.NotContains(t, member.ReadLog(), wholeMessage)
+	f.finishDownloads(member)
+}
