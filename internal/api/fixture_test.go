@@ -181,8 +181,10 @@ func (b *localBackend) GetApplyProgress() replica.ApplyProgress {
 	return replica.ApplyProgress{CommittedPosition: position + b.backlogLength.Load(), AppliedPosition: position, MemberCount: 1, BatchBytes: 1 << 20}
 }
 
-func (b *localBackend) State() *state.Machine  { return b.machine }
-func (b *localBackend) Leases() *lease.Expirer { return b.expirer }
+func (b *localBackend) State() *state.Machine                 { return b.machine }
+func (b *localBackend) Leases() *lease.Expirer                { return b.expirer }
+func (b *localBackend) WaitForCoverage(context.Context) error { return nil }
+
 func (b *localBackend) IsStoreReachable() bool { return !b.isUnreachable.Load() }
 func (b *localBackend) Members() []*pb.Member {
 	return []*pb.Member{{ID: testMemberID, Name: "self"}, {ID: testMemberID - 1, Name: "other"}}

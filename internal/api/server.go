@@ -55,6 +55,8 @@ type Backend interface {
 	StartBarrier() (replica.Pending, error)
 	// WaitRevision returns once State has reached revision.
 	WaitRevision(ctx context.Context, revision int64) error
+	// WaitForCoverage returns once no write that State has shown can have begun after a deletion of the prefix.
+	WaitForCoverage(ctx context.Context) error
 	GetApplyProgress() replica.ApplyProgress
 	State() *state.Machine
 	Leases() *lease.Expirer

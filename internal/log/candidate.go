@@ -67,10 +67,11 @@ func (p *protocol) matchFingerprint(s *slot) {
 		logformat.WriteBatchID(&fingerprint, c.batchIDs[0])
 		if bytes.HasPrefix(s.objectPrefix, fingerprint) {
 			identitySince := p.now
-			if batches, isComplete := p.pool.lookUp(c.batchIDs); isComplete {
+			batches, isComplete := p.pool.lookUp(c.batchIDs)
+			if isComplete {
 				identitySince = p.findLastWriteTime(batches)
 			}
-			p.acceptResponse(s, identitySince, func(*slot) {
+			p.acceptResponse(s, batches, identitySince, func(*slot) {
 				p.handleAnnouncement(announcement(c))
 				p.group.broadcast(announcement(c))
 			})

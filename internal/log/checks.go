@@ -118,13 +118,13 @@ func (p *protocol) observeFetchedBatches(batches []logformat.Batch) {
 
 // acceptResponse calls accept while s is undecided, after a confirmation if the store's response needs one.
 // It leaves s occupied meanwhile, so that it is fetched again if the confirmation gets no answer.
-func (p *protocol) acceptResponse(s *slot, lastWriteAt time.Duration, accept func(s *slot)) {
+func (p *protocol) acceptResponse(s *slot, batches []logformat.Batch, lastWriteAt time.Duration, accept func(s *slot)) {
 	acceptIfUndecided := func() {
 		if s.entry == nil {
 			accept(s)
 		}
 	}
-	if !p.checker.HoldResponse(s.position, lastWriteAt, acceptIfUndecided) {
+	if !p.checker.HoldResponse(s.position, batches, lastWriteAt, acceptIfUndecided) {
 		accept(s)
 		return
 	}

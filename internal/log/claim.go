@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -140,6 +139,7 @@ func (p *protocol) claim(s *slot) {
 		s.candidates = append(s.candidates, own)
 		p.group.broadcast(own)
 	}
+	p.requestIdentityChecks(s, entry.Batches)
 	s.claims.observeRequest(p.now)
 	p.health.observeRequest(p.now)
 	p.writes.observeClaim(p.now)
@@ -199,7 +199,7 @@ func (p *protocol) handleClaimResult(result claimResult) {
 	s.claims.inFlightCount--
 	switch {
 	case result.err == nil:
-		p.acceptResponse(s, integrity.NoWrites, func(s *slot) {
+		p.acceptResponse(s, result.entry.Batches, s.getLastClaimedWriteTime(result.entry), func(s *slot) {
 			p.decide(s, result.entry)
 			p.announce(result.entry)
 		})

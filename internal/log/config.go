@@ -96,6 +96,9 @@ type Config struct {
 	// position again. It does not block.
 	OnDamage func(position uint64, cause *objectstore.ContradictionError)
 
+	// OnCoverage, if set, is told of each growth of the coverage, which may precede or follow the delivery
+	// of its writes. See EnableOriginConfirmation. It does not block.
+	OnCoverage func(coverage Coverage)
 	// Apply consumes deliveries, one at a time. An error stops the log.
 	Apply func(ctx context.Context, delivery Delivery) error
 	// Prefetch, if set, is told of batches that are likely to be delivered soon.

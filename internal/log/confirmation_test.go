@@ -111,7 +111,7 @@ func TestRaceThatDelayedProposalOpenedNeedsRetirementCheck(t *testing.T) {
 	p.now += integrity.TailTimeout + 1
 	s := p.getSlot(1)
 	p.markOpen(s)
-	p.acceptResponse(s, integrity.NoWrites, func(*slot) {})
+	p.acceptResponse(s, nil, integrity.NoWrites, func(*slot) {})
 	require.True(t, s.isConfirming)
 }
 

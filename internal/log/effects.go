@@ -14,6 +14,9 @@ func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effect
 	for _, request := range effects.claims {
 		group.Go(func() error { l.sendClaim(ctx, request); return nil })
 	}
+	for _, check := range effects.checks.IdentityChecks {
+		group.Go(func() error { l.runIdentityCheck(ctx, check); return nil })
+	}
 	for _, m := range effects.multicasts {
 		l.sendMulticast(m)
 	}

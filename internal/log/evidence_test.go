@@ -116,7 +116,7 @@ func TestUnansweredConfirmationKeepsGetBudget(t *testing.T) {
 	for p.acquireFetch(s) {
 		require.Less(t, s.fetches.count, 100, "GETs at one time")
 		s.fetches.observeRequest(p.now)
-		p.acceptResponse(s, integrity.NoWrites, nil)
+		p.acceptResponse(s, nil, integrity.NoWrites, nil)
 	}
 }
 

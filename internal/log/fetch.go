@@ -248,7 +248,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		}
 	default:
 		p.observeFetchedBatches(result.entry.Batches)
-		p.acceptResponse(s, p.findLastWriteTime(result.entry.Batches), func(s *slot) { p.acceptFetchedEntry(s, result) })
+		p.acceptResponse(s, result.entry.Batches, p.findLastWriteTime(result.entry.Batches), func(s *slot) { p.acceptFetchedEntry(s, result) })
 		if s.isConfirming {
 			p.tailReader.holdResponse(s, len(result.body))
 		}

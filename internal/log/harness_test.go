@@ -42,6 +42,8 @@ type testCluster struct {
 	wrapStore func(Config, objectstore.Store) objectstore.Store
 	// namesPredecessors selects the entry format of the members that start next.
 	namesPredecessors bool
+	// confirmsAtOrigin makes those members behave as from feature version 5.
+	confirmsAtOrigin bool
 	// witnesses are the checkpoints and member records in the bucket.
 	witnesses []Witness
 	// isBucketDamaged permits a delivered entry to differ from the stored object.
@@ -52,6 +54,11 @@ type testRead struct {
 	epoch            uint64
 	startedAt        time.Duration
 	requiredPosition uint64
+}
+
+type heldBatch struct {
+	logformat.Batch
+	position uint64
 }
 
 type testMember struct {
@@ -68,6 +75,9 @@ type testMember struct {
 	position       uint64
 	pinnedSegments map[uint64]bool
 	writeStartedAt map[uint64]time.Duration
+	coverage       Coverage
+	// heldBatches are delivered, and not covered.
+	heldBatches    []heldBatch
 	lastWriteID    uint64
 	reads          []testRead
 	writeLatencies []time.Duration
@@ -79,7 +89,7 @@ func newTestCluster(t testing.TB, seed uint64) *testCluster {
 	t.Cleanup(simulation.Close)
 	bucket := simstore.NewBucket(simulation)
 	bucket.Set(cluster.IdentityKey, encodeIdentity(testClusterID))
-	return &testCluster{t: t, simulation: simulation, bucket: bucket, network: simnetwork.New(simulation), namesPredecessors: true}
+	return &testCluster{t: t, simulation: simulation, bucket: bucket, network: simnetwork.New(simulation), namesPredecessors: true, confirmsAtOrigin: true}
 }
 
 type identityCheckCounter struct {
@@ -106,10 +116,10 @@ func (c *testCluster) countIdentityChecks() (count int) {
 	return count
 }
 
-// checkIdentityCheckCount returns the identity checks since resetMeasurements, and requires at most 1.5 for each claim.
+// checkIdentityCheckCount returns the identity checks since resetMeasurements, and requires at most 2.5 for each claim: two planned ones, and hedges.
 func (c *testCluster) checkIdentityCheckCount() int {
 	count := c.countIdentityChecks()
-	require.LessOrEqual(c.t, count, c.bucket.RequestCounts[simstore.OperationCreate]*3/2+len(c.members), "GETs of cluster.json")
+	require.LessOrEqual(c.t, count, c.bucket.RequestCounts[simstore.OperationCreate]*5/2+len(c.members), "GETs of cluster.json")
 	return count
 }
 
@@ -150,7 +160,7 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 		config := Config{
 			Scheduler: process, Clock: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
 			ClusterID: testClusterID, SegmentSize: 1024, MemberID: uint64(index + 1), Zone: fmt.Sprint(index % 3),
-			Tuning: c.tuning, Apply: member.apply,
+			Tuning: c.tuning, Apply: member.apply, OnCoverage: member.observeCoverage,
 			ListWitnesses: func(context.Context) ([]Witness, error) { return c.witnesses, nil },
 			OnDamage: func(position uint64, _ *objectstore.ContradictionError) {
 				member.damagedPositions = append(member.damagedPositions, position)
@@ -167,6 +177,9 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 		member.Log = New(config)
 		if c.namesPredecessors {
 			member.EnablePredecessors()
+		}
+		if c.confirmsAtOrigin {
+			member.EnableOriginConfirmation()
 		}
 		endpoint.Receive = member.Receive
 		process.Go(func() { member.runErr = member.Run(ctx) })
@@ -260,9 +273,10 @@ func (m *testMember) apply(_ context.Context, delivery Delivery) error {
 		}
 		for _, batch := range entry.Batches {
 			if batch.IsOwn {
-				m.acknowledge(batch)
+				m.heldBatches = append(m.heldBatches, heldBatch{batch, entry.Position})
 			}
 		}
+		m.observeCoverage(m.coverage)
 	}
 	for ; len(m.reads) > 0 && m.reads[0].epoch <= delivery.BarrierEpoch; m.reads = m.reads[1:] {
 		if m.position < m.reads[0].requiredPosition {
@@ -273,7 +287,18 @@ func (m *testMember) apply(_ context.Context, delivery Delivery) error {
 	return nil
 }
 
-func (m *testMember) acknowledge(batch logformat.Batch) {
+func (m *testMember) observeCoverage(coverage Coverage) {
+	m.coverage = coverage
+	m.heldBatches = slices.DeleteFunc(m.heldBatches, func(batch heldBatch) bool {
+		if m.confirmsAtOrigin.Load() && len(batch.Payload) > 0 && batch.ID.Sequence > coverage.Sequence {
+			return false
+		}
+		m.acknowledge(batch)
+		return true
+	})
+}
+
+func (m *testMember) acknowledge(batch heldBatch) {
 	records, err := batch.DecodeRecords()
 	require.NoError(m.cluster.t, err)
 	for _, record := range records {
@@ -281,7 +306,7 @@ func (m *testMember) acknowledge(batch logformat.Batch) {
 		if startedAt, isPending := m.writeStartedAt[id]; isPending {
 			delete(m.writeStartedAt, id)
 			m.writeLatencies = append(m.writeLatencies, m.process.Now()-startedAt)
-			m.cluster.acknowledgedPosition = max(m.cluster.acknowledgedPosition, m.position)
+			m.cluster.acknowledgedPosition = max(m.cluster.acknowledgedPosition, batch.position)
 		}
 	}
 }

@@ -24,9 +24,11 @@ type Log struct {
 	hasInput          scheduler.Signal
 	hasDelivery       scheduler.Signal
 	namesPredecessors atomic.Bool
+	confirmsAtOrigin  atomic.Bool
 	timelines         timelineRecorder
-	// pinHolders belongs to the protocol's task.
-	pinHolders map[uint64]pinHolder
+	// pinHolders and reportedCoverage belong to the protocol's task.
+	pinHolders       map[uint64]pinHolder
+	reportedCoverage Coverage
 
 	mutex     sync.Mutex
 	inputs    []func(*protocol)
@@ -181,6 +183,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 		l.status = p.getStatus()
 		l.mutex.Unlock()
 		l.timelines.observeStep(p, effects.delivery)
+		l.reportCoverage(p.checker.GetCoverage())
 		l.executeEffects(ctx, group, effects, p.group.peersByID)
 
 		if err := l.hasInput.Wait(ctx, max(effects.wakeAt-l.config.Scheduler.Now(), 0)); err != nil {

@@ -214,6 +214,8 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = proofRequest{r.ReadUint()}
 	case kindProofResponse:
 		decoded = proofResponse{r.ReadUint(), r.ReadUint()}
+	case kindIdentityProof, kindIdentityRequest:
+		decoded = readIdentityMessage(r, kind)
 	case kindLinkReport, kindForwardRequest, kindForwarded, kindBatchRequest, kindBatchResponse:
 		decoded = readLinkMessage(r, kind)
 	case kindFollowerReport, kindParentReport, kindSubmission, kindOpening, kindUpdate:

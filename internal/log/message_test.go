@@ -24,6 +24,8 @@ var (
 		candidate{position: 5, timestamp: 1000, claimantID: 3, checksum: 77, batchIDs: logformat.ListBatchIDs(sampleEntry.Batches)},
 		probeOffer{sentAt: 7_000_000_000, roundTrip: 1_200_000, getP5: 22_000_000},
 		offerReply{offerSentAt: 7_000_000_000, donatedPercent: 94},
+		identityProof{Batches: []logformat.BatchReference{{ID: sampleEntry.Batches[0].ID, Nonce: 1 << 63}}},
+		identityRequest{reference: logformat.BatchReference{ID: sampleEntry.Batches[0].ID, Nonce: 7}, hopCount: 2},
 		proofRequest{requestID: 1 << 63},
 		proofResponse{requestID: 1 << 63, position: 4},
 		linkReport{unheardIDs: []uint64{1}, unreachableIDs: []uint64{1, 2}, lateIDs: []uint64{3}, followerCount: 4, writeRate: 5, isLeaving: true},

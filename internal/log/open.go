@@ -138,6 +138,7 @@ func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 	}
 	if len(open.records) > 0 {
 		p.lastCutSequence = open.sequence
+		p.checker.ObserveOwnBatch(batch.Batch)
 		p.budget.writes.recordCount += len(open.records)
 	}
 	p.addToPool(batch)

@@ -8,14 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/latency"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -219,11 +217,7 @@ func TestPeerFaultsKeepBudgetAndLatency(t *testing.T) {
 			t.Parallel()
 			result := measurePeerFault(t, fault, cmp.Or(fault.testStore, "before"), seed, duration)
 			require.LessOrEqual(t, result.putRate, faultFactor*DefaultPutBudget)
-			var getReporter assert.TestingT = t
-			if slices.Contains([]string{"3+4", "3+4-entered", "2+2+3", "old-members-3+4"}, fault.name) {
-				getReporter = knownbug.ExpectFailure(t, "1.49")
-			}
-			assert.LessOrEqual(getReporter, result.getRate, faultFactor*4*DefaultPutBudget)
+			require.LessOrEqual(t, result.getRate, faultFactor*4*DefaultPutBudget)
 			require.Less(t, max(result.writeMax, result.faultyWriteP99), 3000.0)
 			if fault.maxP99Ratio > 0 {
 				require.LessOrEqual(t, result.writeP99, fault.maxP99Ratio*undisturbed.writeP99)

@@ -140,6 +140,7 @@ func (p *protocol) step() effects {
 		p.barriers.probeTail(requestedEpoch)
 	}
 	p.checker.ScheduleConfirmations(p.health.getLatency.getHedgeDelay(), p.tree.countGroupMembers() > 1)
+	p.scheduleOriginCheck()
 	p.tree.sendUpdate()
 	p.checkInvariants()
 
@@ -229,7 +230,7 @@ func (p *protocol) commitPrefix() {
 		p.tailReader.releaseResponses(s)
 		p.decidedBytes -= logformat.EstimateEncodedBytes(s.entry.Batches)
 		p.committed = s.position
-		p.checker.Commit(s.position)
+		p.checker.Commit(s.entry)
 		p.observeCommit(s)
 		p.logTime = max(p.logTime, s.entry.Timestamp)
 		p.growth.observeEntry(s.entry)

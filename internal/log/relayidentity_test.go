@@ -30,6 +30,7 @@ func TestEntryThatWasReadWithoutLinksIsNotAnnounced(t *testing.T) {
 
 func TestIdentityCheckAfterRestoredLinkIsRepeatedUntilItPasses(t *testing.T) {
 	c := newTestCluster(t, 1)
+	c.confirmsAtOrigin = false
 	checkCount := 0
 	c.run(func(ctx context.Context) {
 		reader, writer := c.startUnlinkedPair(ctx)

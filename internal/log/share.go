@@ -111,6 +111,10 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		p.checker.HandleCheckRequest(m.position, m.isConflict)
 	case probeOffer, offerReply, proofRequest, proofResponse:
 		p.barriers.handleProbeMessage(senderID, m)
+	case identityProof:
+		p.handleIdentityProof(m)
+	case identityRequest:
+		p.handleIdentityRequest(m)
 	case entryRequest:
 		p.relay.handleEntryRequest(senderID, m)
 	case entryResponse:

@@ -70,6 +70,11 @@ func (t *tree) checkInvariants() {
 
 func (t *tree) isFollower() bool { return t.role.isFollower }
 
+// getParent returns nil to a core member, and to a follower that no parent answers.
+func (t *tree) getParent() *peerState { return t.upstream.parent }
+
+func (t *tree) sendToFollowers(m message) { t.sendToEach(t.downstream.followers, m) }
+
 // countFollowers counts the members that have this one as their parent.
 func (t *tree) countFollowers() int { return len(t.downstream.followers) }
 

@@ -7,11 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -115,11 +113,7 @@ func TestTreeFaultsKeepBudgetAndLatency(t *testing.T) {
 			t.Parallel()
 			figures := measureScale(t, scaleScenario{memberCount: 24, tuning: Tuning{FanOut: 2}, writeRate: 300, duration: 6 * time.Second, inject: fault.inject}, 28)
 			require.LessOrEqual(t, figures["PUT/s"], faultFactor*DefaultPutBudget)
-			var getReporter assert.TestingT = t
-			if fault.name == "zone-cut-off" {
-				getReporter = knownbug.ExpectFailure(t, "1.49")
-			}
-			assert.LessOrEqual(getReporter, figures["GET/s"], faultFactor*4*DefaultPutBudget)
+			require.LessOrEqual(t, figures["GET/s"], faultFactor*4*DefaultPutBudget)
 			require.Less(t, figures["write-p100-ms"], fault.maxWriteMilliseconds)
 			if fault.coreCount > 0 {
 				require.EqualValues(t, fault.coreCount, figures["core-members"])

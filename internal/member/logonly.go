@@ -13,7 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
-	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/replica"
 )
 
 const logOnlyRequestTimeout = 2 * time.Second
@@ -37,9 +37,7 @@ func RunLogOnly(ctx context.Context, config Config, store objectstore.Backend, l
 			Apply: func(context.Context, log.Delivery) error { return nil },
 		})
 		// Without a state, it cannot follow a later change of the feature version.
-		if m.identity.InitialSettings.FeatureVersion >= command.FeatureBoundedApply {
-			log.EnablePredecessors()
-		}
+		replica.EnableLogFeatures(log, m.identity.InitialSettings.FeatureVersion)
 		m.peers.setLog(log)
 		group, ctx := errgroup.WithContext(ctx)
 		group.Go(func() error { return pins.Run(ctx) })

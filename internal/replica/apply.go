@@ -66,7 +66,7 @@ func (r *Replica) applyEntries(logEntries []logformat.Entry, entries []state.Ent
 	}
 	r.clocks.observeApply(applied.Outcomes)
 	r.appliedWork.add(logEntries, entries, len(applied.Events))
-	r.selectEntryFormat()
+	r.enableLogFeatures()
 	r.recovery.Observe(logEntries, entries, applied.Hashes)
 	if r.config.OnApplied != nil {
 		r.config.OnApplied(entries, applied)
@@ -83,17 +83,7 @@ func (r *Replica) applyEntries(logEntries []logformat.Entry, entries []state.Ent
 	for index := range entries {
 		r.leadingDate.observeTimestamp(entries[index].Timestamp, now)
 	}
-	for _, outcome := range applied.Outcomes {
-		isBatch := func(group *waitGroup) bool { return group.key == outcome.Sequence }
-		switch outcome.Status {
-		case state.BatchApplied:
-			r.writes.release(isBatch, outcome.Results, nil)
-		case state.BatchExpired:
-			r.releaseExpiredBatch(isBatch)
-		case state.BatchDuplicate:
-			// The first occurrence has answered the callers.
-		}
-	}
+	r.acknowledgeOutcomes(applied.Outcomes)
 	r.revisions.releaseThrough(uint64(r.machine.Revision()))
 	return nil
 }

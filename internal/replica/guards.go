@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -18,10 +19,16 @@ func (r *Replica) GetWriteStall() time.Duration {
 	return r.log.Status().GetWriteStall(r.config.Scheduler.Now())
 }
 
-// selectEntryFormat lets the log write the newest format that the feature version allows.
-func (r *Replica) selectEntryFormat() {
-	if r.machine.Settings().FeatureVersion >= command.FeatureBoundedApply {
-		r.log.EnablePredecessors()
+// enableLogFeatures lets the log use what the feature version allows.
+func (r *Replica) enableLogFeatures() { EnableLogFeatures(r.log, r.machine.Settings().FeatureVersion) }
+
+// EnableLogFeatures lets sharedLog use what featureVersion allows. The cluster must have reached that version at the log's position.
+func EnableLogFeatures(sharedLog *log.Log, featureVersion uint64) {
+	if featureVersion >= command.FeatureBoundedApply {
+		sharedLog.EnablePredecessors()
+	}
+	if featureVersion >= command.FeatureOriginConfirmation {
+		sharedLog.EnableOriginConfirmation()
 	}
 }
 

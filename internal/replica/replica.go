@@ -82,10 +82,11 @@ type Replica struct {
 	decoder  *batchDecoder
 	clocks   *clockReader
 
-	// Callers wait by batch sequence, barrier epoch and revision.
-	writes, reads, revisions *waitQueue
-	isReady                  atomic.Bool
-	appliedWork              appliedWork
+	// Callers wait by batch sequence, barrier epoch, revision and covered position.
+	writes, reads, revisions, positions *waitQueue
+	acknowledgements                    acknowledgements
+	isReady                             atomic.Bool
+	appliedWork                         appliedWork
 	// leadingDate is used only by apply.
 	leadingDate leadingDate
 	// deletionPending wakes runDeletionSteps.
@@ -100,6 +101,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		writes:    newWaitQueue(config.Scheduler),
 		reads:     newWaitQueue(config.Scheduler),
 		revisions: newWaitQueue(config.Scheduler),
+		positions: newWaitQueue(config.Scheduler),
 	}
 	var err error
 	r.recovery, err = recovery.Open(ctx, recovery.Config{
@@ -124,11 +126,11 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
 		Position: r.machine.Position(), GetLogTime: r.machine.GetLogTime,
-		Apply: r.applyDelivery, Prefetch: r.decoder.prefetch,
+		Apply: r.applyDelivery, OnCoverage: r.observeCoverage, Prefetch: r.decoder.prefetch,
 		ListWitnesses: r.recovery.ListWitnesses, OnDamage: r.recovery.ReportDamage,
 	})
 	r.writes.measureStages, r.reads.measureStages = r.measureWriteStages, r.measureReadStages
-	r.selectEntryFormat()
+	r.enableLogFeatures()
 	r.expirer = r.newExpirer()
 	return r, nil
 }

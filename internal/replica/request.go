@@ -94,7 +94,7 @@ func (r *Replica) WaitRevision(ctx context.Context, revision int64) error {
 }
 
 func (r *Replica) listWaitQueues() []*waitQueue {
-	return []*waitQueue{r.writes, r.reads, r.revisions}
+	return []*waitQueue{r.writes, r.reads, r.revisions, r.positions}
 }
 
 func (r *Replica) runTimeouts(ctx context.Context) error {
@@ -106,6 +106,7 @@ func (r *Replica) runTimeouts(ctx context.Context) error {
 		for _, queue := range r.listWaitQueues() {
 			queue.release(func(group *waitGroup) bool { return now-group.createdAt > requestTimeout }, nil, rpctypes.ErrGRPCTimeout)
 		}
+		r.acknowledgements.dropHeldBefore(now - requestTimeout)
 		r.decoder.evictBefore(now - log.RetryPeriod)
 	}
 }

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,6 +121,10 @@ func (s *Service) waitForOwnership(ctx context.Context, candidates keyrange.Rang
 	if err := tracker.waitForTurn(ctx, own); err != nil {
 		return nil, nil, err
 	}
+	// The write that has ended the wait may have gone into a deleted prefix.
+	if err := s.config.Log.WaitForCoverage(ctx); err != nil {
+		return nil, nil, err
+	}
 	if err := s.config.Server.AuthorizeRead(ctx, candidates); err != nil {
 		return nil, nil, err
 	}
@@ -130,7 +135,7 @@ func (s *Service) waitForOwnership(ctx context.Context, candidates keyrange.Rang
 	}
 	// A key that was created again belongs to a call that may still remove it.
 	if len(response.Kvs) == 0 || response.Kvs[0].CreateRevision != own.createRevision {
-		return nil, nil, ErrSessionExpired
+		return nil, nil, cmp.Or(s.config.Log.WaitForCoverage(ctx), ErrSessionExpired)
 	}
 	return response.Kvs[0], response.Header, nil
 }

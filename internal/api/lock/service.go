@@ -49,10 +49,12 @@ type Server interface {
 	NewHeader(revision int64) *pb.ResponseHeader
 }
 
-// Log takes the withdrawals, which belong to no caller.
+// Log is the part of the replica that serves no particular caller.
 type Log interface {
 	Propose(ctx context.Context, proposal command.Command) (state.Result, error)
 	IsStoreReachable() bool
+	// WaitForCoverage returns once no write that State has shown can have begun after a deletion of the prefix.
+	WaitForCoverage(ctx context.Context) error
 }
 
 // Config is the environment of a Service.

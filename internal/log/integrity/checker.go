@@ -10,6 +10,8 @@
 //	conflict.go      one position has two winners
 //	audit.go         an entry changes after it was read, or the store starts to overwrite
 //	confirmation.go  a response comes from a truncated segment or a deleted prefix
+//	identity.go      the same deleted prefix, excluded by the check of any member
+//	origin.go        the same, where only acknowledgements wait for that check
 //
 // The package does no I/O. A check adds a request to Requests, takes the result
 // in a Handle method, and has its condition in one of the Can methods in this file.
@@ -69,6 +71,7 @@ type Requests struct {
 	RenewsPins                         bool
 
 	Confirmations  []Confirmation
+	IdentityChecks []IdentityCheck
 	Scan           *ScanRequest
 	Audit          *AuditRequest
 	StartsSelfTest bool
@@ -95,6 +98,8 @@ type Checker struct {
 	auditor       auditor
 	selfTester    selfTester
 	confirmations confirmationQueue
+	proofs        proofSet
+	origin        originTracker
 
 	requests Requests
 	// violation is the first failed assertion.
@@ -115,6 +120,7 @@ func NewChecker(config Config) *Checker {
 		auditor:       auditor{startedAt: distantPast, periodStartAt: distantPast, periodStartPosition: config.Position},
 		selfTester:    selfTester{dueAt: distantPast, startedAt: distantPast},
 		confirmations: confirmationQueue{pacedUntil: distantPast, uncheckedAt: NoWrites, identityRequestedAt: distantPast},
+		origin:        originTracker{droppedPosition: config.Position, requestedAt: distantPast},
 	}
 }
 
@@ -175,13 +181,16 @@ func (c *Checker) ObserveEntry(entry *logformat.Entry) (occupiedThrough uint64) 
 	return 0
 }
 
-// Commit extends the committed prefix by position, whose entry has passed CanCommit.
-func (c *Checker) Commit(position uint64) {
+// Commit extends the committed prefix by entry, which has passed CanCommit.
+func (c *Checker) Commit(entry *logformat.Entry) {
+	position := entry.Position
 	_, isDecided := c.checksums.decided[position]
 	c.assert(position == c.committed+1 && isDecided, "decided positions are committed in order")
 	c.assert(!c.suspension.isActive, "nothing is committed during a suspension")
 	c.committed = position
 	c.checksums.commit(position)
+	c.proofs.dropResponses(position)
+	c.observeCommittedBatches(entry.Batches)
 }
 
 // MarkServing records that the member has released a read. From then on a member record alone seldom stops it.
@@ -201,5 +210,7 @@ func (c *Checker) CheckInvariants() error {
 	c.checkMissingInvariants()
 	c.checkAuditInvariants()
 	c.checkConfirmationInvariants()
+	c.checkProofInvariants()
+	c.checkOriginInvariants()
 	return c.violation
 }

@@ -3,6 +3,8 @@ package integrity
 import (
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
 const (
@@ -26,6 +28,7 @@ type Confirmation struct {
 
 type heldResponse struct {
 	position uint64
+	batches  []logformat.Batch
 	accept   func()
 }
 
@@ -63,16 +66,23 @@ func (c *Checker) checkConfirmationInvariants() {
 
 // HoldResponse reports whether a response that shows the entry at position needs a confirmation. If so, accept is called once
 // that has passed, if ever. Otherwise the caller uses the response at once. The entry's writes had begun by lastWriteAt, or it is NoWrites.
-func (c *Checker) HoldResponse(position uint64, lastWriteAt time.Duration, accept func()) (isHeld bool) {
+// Proofs of the entry's batches, which are nil if unknown, replace the confirmation's identity check. So accept may be called twice.
+func (c *Checker) HoldResponse(position uint64, batches []logformat.Batch, lastWriteAt time.Duration, accept func()) (isHeld bool) {
+	if c.origin.isEnabled || batches != nil && c.proofs.coversWrites(batches) {
+		lastWriteAt = NoWrites
+	}
 	request := Confirmation{Segment: c.getSegment(position), ChecksRetirement: c.mayFollowTruncation(position), IdentitySince: lastWriteAt}
 	if !request.ChecksRetirement && lastWriteAt == NoWrites {
 		return false
 	}
-	request.responses = []heldResponse{{position, accept}}
+	request.responses = []heldResponse{{position, batches, accept}}
 	if request.ChecksRetirement {
 		c.confirmations.add(request)
-	} else {
-		c.requests.Confirmations = append(c.requests.Confirmations, request)
+		return true
+	}
+	c.requests.Confirmations = append(c.requests.Confirmations, request)
+	if batches != nil {
+		c.proofs.waiting = append(c.proofs.waiting, request.responses...)
 	}
 	return true
 }
@@ -86,7 +96,11 @@ func (c *Checker) mayFollowTruncation(position uint64) bool {
 }
 
 // ObserveUncheckedWrites records that a member without linked peers accepts other members' writes with no new check of the identity.
-func (c *Checker) ObserveUncheckedWrites() { c.confirmations.uncheckedAt = c.config.Now() }
+func (c *Checker) ObserveUncheckedWrites() {
+	if !c.origin.isEnabled {
+		c.confirmations.uncheckedAt = c.config.Now()
+	}
+}
 
 // ScheduleConfirmations requests the retirement checks that are due, at a pace that follows the hedgeDelay of GETs.
 // Once the member isLinked to a peer again, it also has the identity checked for its unchecked writes.

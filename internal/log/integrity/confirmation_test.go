@@ -28,7 +28,7 @@ func TestResponsesShareOnlyLaterRetirementCheck(t *testing.T) {
 	c := newStartingChecker(t)
 	var requests []Confirmation
 	for position := uint64(1); position <= 9; position++ {
-		require.True(t, c.HoldResponse(position, NoWrites, nil))
+		require.True(t, c.HoldResponse(position, nil, NoWrites, nil))
 		requests = append(requests, c.takeConfirmations()...)
 	}
 	c.advanceTime(maxRetirementCheckInterval)
@@ -41,8 +41,8 @@ func TestResponsesShareOnlyLaterRetirementCheck(t *testing.T) {
 
 func TestResponseWithWritesWaitsForIdentityCheck(t *testing.T) {
 	c := newServingChecker(t)
-	require.False(t, c.HoldResponse(1, NoWrites, nil))
-	require.True(t, c.HoldResponse(1, c.now-1, nil))
+	require.False(t, c.HoldResponse(1, nil, NoWrites, nil))
+	require.True(t, c.HoldResponse(1, nil, c.now-1, nil))
 	request := c.takeConfirmations()[0]
 	require.Equal(t, c.now-1, request.IdentitySince)
 	require.False(t, request.ChecksRetirement)
@@ -51,7 +51,7 @@ func TestResponseWithWritesWaitsForIdentityCheck(t *testing.T) {
 func TestHeldResponseIsAcceptedUnlessSegmentIsRetired(t *testing.T) {
 	for _, isRetired := range []bool{false, true} {
 		c, isAccepted := newStartingChecker(t), false
-		c.HoldResponse(1, NoWrites, func() { isAccepted = true })
+		c.HoldResponse(1, nil, NoWrites, func() { isAccepted = true })
 		c.HandleConfirmation(c.takeConfirmations()[0], isRetired)
 		require.Equal(t, !isRetired, isAccepted)
 		require.Equal(t, isRetired, c.IsTruncated())

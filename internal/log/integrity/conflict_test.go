@@ -82,9 +82,9 @@ func TestSelfTestWithoutResultIsRepeatedOnce(t *testing.T) {
 
 func TestAssertionsDetectMisuse(t *testing.T) {
 	for invariant, misuse := range map[string]func(*testChecker){
-		"committed in order":         func(c *testChecker) { c.Commit(2) },
+		"committed in order":         func(c *testChecker) { c.Commit(&logformat.Entry{Position: 2}) },
 		"decided once":               func(c *testChecker) { c.ObserveEntry(&logformat.Entry{Position: 1}) },
-		"during a suspension":        func(c *testChecker) { c.SuspectConflict(1); c.Commit(1) },
+		"during a suspension":        func(c *testChecker) { c.SuspectConflict(1); c.Commit(&logformat.Entry{Position: 1}) },
 		"missing entry is undecided": func(c *testChecker) { c.MarkMissing(c.BeginFetch(1, true)) },
 		"only under a pin":           func(c *testChecker) { c.ObserveNotFound(c.BeginFetch(1000, false)) },
 		"the scan in flight":         func(c *testChecker) { c.HandleScanResult(ScanResult{}, testEpoch) },

@@ -80,7 +80,7 @@ func (c *testChecker) commitThrough(lastPosition uint64) {
 		entry := &logformat.Entry{Position: position, Checksum: uint32(position), Predecessor: c.GetPredecessor()}
 		c.ObserveEntry(entry)
 		require.True(c.t, c.CanCommit(entry))
-		c.Commit(position)
+		c.Commit(entry)
 	}
 	c.grantPins()
 }

@@ -15,18 +15,29 @@ import (
 
 // CreateEntry claims position with the encoded entry body. Its errors are those of objectstore.Store.Create.
 //
-// It sends an identity check beside the PUT, and so after the start of every write in the entry,
-// without another round trip. The entry may thus become a stray in another cluster's log.
+// No identity check precedes the PUT, so the entry may become a stray in another cluster's log. Before a write
+// in it is acknowledged, the caller needs a FetchIdentity or WaitForIdentity from after the start of that write.
 func (s *Store) CreateEntry(ctx context.Context, position uint64, body []byte) error {
 	if err := s.GetIdentityFailure(); err != nil {
 		return err
 	}
 	sentAt := s.bucket.Scheduler.Now()
-	s.identity.startCheck(sentAt)
+	s.identity.startCheck(sentAt - identityCheckInterval)
 	if err := s.bucket.Store.Create(ctx, logformat.FormatKey(position), body); err != nil {
 		return err
 	}
-	return s.WaitForIdentity(ctx, sentAt)
+	return s.WaitForIdentity(ctx, sentAt-identityCheckLifetime)
+}
+
+// FetchIdentity is one attempt of CheckIdentity. WaitForIdentity shares it.
+func (s *Store) FetchIdentity(ctx context.Context) error {
+	s.identity.mutex.Lock()
+	s.identity.startedAt = s.bucket.Scheduler.Now()
+	s.identity.mutex.Unlock()
+	if err := s.identity.checkIdentity(ctx); err != nil {
+		return err
+	}
+	return s.GetIdentityFailure()
 }
 
 // FetchEntry is one attempt of ReadEntry. The caller counts up to MaxDecodeFailures.

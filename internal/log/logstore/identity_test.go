@@ -55,13 +55,11 @@ func TestNoRequestSucceedsWithoutTheIdentity(t *testing.T) {
 	}
 }
 
-func TestClaimAndStrayNeedFreshIdentityCheck(t *testing.T) {
+func TestProofAndStrayNeedFreshIdentityCheck(t *testing.T) {
 	for name, send := range map[string]func(context.Context, fixture) error{
-		"CreateEntry": func(ctx context.Context, f fixture) error {
-			return f.CreateEntry(ctx, 1, encodeEntry(1, testClusterID))
-		},
-		"ReadEntry":  func(ctx context.Context, f fixture) error { return getError(f.ReadEntry(ctx, testPosition)) },
-		"FetchEntry": func(ctx context.Context, f fixture) error { return getError(f.FetchEntry(ctx, testPosition)) },
+		"FetchIdentity": func(ctx context.Context, f fixture) error { return f.FetchIdentity(ctx) },
+		"ReadEntry":     func(ctx context.Context, f fixture) error { return getError(f.ReadEntry(ctx, testPosition)) },
+		"FetchEntry":    func(ctx context.Context, f fixture) error { return getError(f.FetchEntry(ctx, testPosition)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(ctx context.Context, f fixture) {

@@ -101,6 +101,9 @@ const (
 	FeatureStrictApply = 4
 	// FeatureClusterName is the feature version from which Settings has a ClusterName.
 	FeatureClusterName = 5
+	// FeatureOriginConfirmation is the feature version from which members pass on entries without a check of
+	// cluster.json, and each holds back the acknowledgements of its own writes until a check covers them.
+	FeatureOriginConfirmation = 5
 	// MinServingFeatureVersion is the lowest one at which a member serves clients. It applies older logs, and then raises the cluster.
 	MinServingFeatureVersion = FeatureStrictApply
 	// FeatureVersion is the newest version of the apply rules that this build has.

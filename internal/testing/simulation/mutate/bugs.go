@@ -30,14 +30,18 @@ func (b bug) getFirstSeed() uint64 {
 
 // requiredMistakes selects the seeds for the bugs that only an operator's mistake reveals.
 var requiredMistakes = map[string]string{
-	"claim-before-survey":          "entr",
-	"probe-before-survey":          "entr",
-	"missing-entry-counts-as-tail": "copy",
-	"trust-tail-after-pause":       "expired entries",
-	"ignore-later-entries":         "copy",
-	"ignore-member-records":        "copy",
-	"skip-periodic-self-test":      "create-only",
-	"ignore-second-winner":         "create-only",
+	"claim-before-survey":                   "entr",
+	"probe-before-survey":                   "entr",
+	"missing-entry-counts-as-tail":          "copy",
+	"trust-tail-after-pause":                "expired entries",
+	"ignore-later-entries":                  "copy",
+	"ignore-member-records":                 "copy",
+	"skip-periodic-self-test":               "create-only",
+	"ignore-second-winner":                  "create-only",
+	"skip-identity-proof":                   "deleted prefix",
+	"prove-batches-before-identity-read":    "deleted prefix",
+	"acknowledge-without-identity-coverage": "deleted prefix",
+	"skip-identity-check-before-upgrade":    "deleted prefix",
 	// After a mistake, addBlindTrust alone would fail.
 	"skip-retirement-check-after-pin":         "none",
 	"use-unconfirmed-pin":                     "none",

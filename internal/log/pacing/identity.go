@@ -1,0 +1,22 @@
+package pacing
+
+import "time"
+
+// CountIdentityChecks returns how many reads of cluster.json accompany this member's next claim in race. The racers together
+// send enough that the fastest read seldom outlasts the fastest claim. fastGetLatency is 0 if unknown.
+// journal/shared-identity-check.md compares the counts.
+func (s Snapshot) CountIdentityChecks(plan Plan, race Race, fastGetLatency time.Duration) int {
+	switch fastPutLatency := s.PutLatency - s.PutSpread; {
+	case !plan.IsPlanned(race):
+		return 1
+	case fastGetLatency > 0 && 2*fastGetLatency < fastPutLatency:
+		if race.Rank+race.ClaimCount*plan.groupSize >= MinRacerCount {
+			return 0
+		}
+		return 1
+	case s.ForeignCount > 0 || s.PutSpread < MaxGatherDelay || plan.Slowdown > 1:
+		// Requests are scarce, or a second read would take as long as the first.
+		return 1
+	}
+	return 2
+}
