@@ -1,18 +1,16 @@
 package main
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
 
+	"github.com/nilvane/tailrace/internal/base/tlsfiles"
 	"github.com/nilvane/tailrace/internal/dev/workload"
 )
 
@@ -139,14 +137,11 @@ func (b *benchFlags) buildConfig(flags *pflag.FlagSet) (workload.Config, error) 
 		config.KeyCount = int(size) / max(config.ValueSize, 1)
 	}
 	if b.caFile != "" {
-		encoded, err := os.ReadFile(b.caFile)
+		credentials, err := (&tlsfiles.ClientFlags{TrustedCAFile: b.caFile}).Load()
 		if err != nil {
-			return config, fmt.Errorf("--cacert: %w", err)
+			return config, err
 		}
-		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !config.TLS.RootCAs.AppendCertsFromPEM(encoded) {
-			return config, fmt.Errorf("--cacert: %s contains no PEM certificate", b.caFile)
-		}
+		config.TLS = credentials.GetConfig()
 	}
 	if flags.Lookup("leases") != nil && !flags.Changed("leases") {
 		config.LeaseCount = config.ClientCount

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/internal/base/commandline"
+	"github.com/nilvane/tailrace/internal/base/tlsfiles"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 )
 
@@ -26,7 +26,7 @@ const keepaliveInterval, keepaliveTimeout = 10 * time.Second, 10 * time.Second
 // clientFlags holds etcdctl's connection flags.
 type clientFlags struct {
 	config clientv3.Config
-	tls    transport.TLSInfo
+	tls    tlsfiles.ClientFlags
 	user   string
 	prefix string
 	guard  clusterGuard
@@ -39,26 +39,40 @@ type clientFlags struct {
 }
 
 func addClientFlags(flags *pflag.FlagSet, defaultEndpoints []string, endpointsUsage string) *clientFlags {
-	return addPrefixedClientFlags(flags, "", defaultEndpoints, endpointsUsage)
+	f := addPrefixedClientFlags(flags, "", defaultEndpoints, endpointsUsage)
+	commandline.AcceptEtcdctlVariables(flags, "cacert", "cert", "key", "user", "password", "dial-timeout")
+	// Without a default, --endpoints selects a form of the command.
+	if defaultEndpoints != nil {
+		commandline.AcceptEtcdctlVariables(flags, "endpoints")
+	}
+	return f
 }
 
 // addPrefixedClientFlags is for a command's second connection.
 func addPrefixedClientFlags(flags *pflag.FlagSet, prefix string, defaultEndpoints []string, endpointsUsage string) *clientFlags {
 	f := &clientFlags{prefix: prefix, config: clientv3.Config{Logger: zap.NewNop(), DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveTimeout}}
 	flags.StringSliceVar(&f.config.Endpoints, prefix+"endpoints", defaultEndpoints, endpointsUsage)
-	flags.StringVar(&f.tls.TrustedCAFile, prefix+"cacert", "", "PEM `file` with the CAs that verify the server")
-	flags.StringVar(&f.tls.CertFile, prefix+"cert", "", "PEM `file` with the client certificate")
-	flags.StringVar(&f.tls.KeyFile, prefix+"key", "", "PEM `file` with the key of --"+prefix+"cert")
+	f.tls.AddFlags(flags, prefix)
 	flags.StringVar(&f.user, prefix+"user", "", "`name[:password]` of a user with the root role")
 	flags.StringVar(&f.config.Password, prefix+"password", "", "`password` of --"+prefix+"user; prefer "+commandline.FormatVariableName(prefix+"password"))
 	flags.DurationVar(&f.config.DialTimeout, prefix+"dial-timeout", 10*time.Second, "`timeout` for the first response")
 	return f
 }
 
-func (f *clientFlags) hasTLSFiles() bool { return f.tls.TrustedCAFile != "" || !f.tls.Empty() }
-
 func (f *clientFlags) usesTLS() bool {
-	return f.hasTLSFiles() || slices.ContainsFunc(f.config.Endpoints, func(url string) bool { return strings.HasPrefix(url, "https://") })
+	return f.tls.HasFiles() || slices.ContainsFunc(f.config.Endpoints, func(url string) bool { return strings.HasPrefix(url, "https://") })
+}
+
+// appendTLSOption follows etcdctl: the scheme of the first endpoint decides, and without one the flags do.
+func (f *clientFlags) appendTLSOption(options []grpc.DialOption, endpoints []string) ([]grpc.DialOption, error) {
+	if !f.tls.HasFiles() {
+		return options, nil
+	}
+	credentials, err := f.tls.Load()
+	if err != nil || len(endpoints) > 0 && strings.HasPrefix(endpoints[0], "http://") {
+		return options, err
+	}
+	return append(options, grpc.WithTransportCredentials(credentials)), nil
 }
 
 // connect returns a client that has received a response.
@@ -70,11 +84,15 @@ func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client
 	config := f.config
 	config.Context, config.Username, config.Endpoints = ctx, f.user, endpoints
 	config.MaxCallSendMsgSize = math.MaxInt32 // The server's limit applies, which can exceed the client's default of 2 MiB.
-	config.DialOptions = append(slices.Clip(config.DialOptions),
+	if config.DialOptions, err = f.appendTLSOption(slices.Clip(config.DialOptions), endpoints); err != nil {
+		return nil, err
+	}
+	plainOptions := slices.Clip(config.DialOptions)
+	config.DialOptions = append(plainOptions,
 		migrate.WithSharedLogins(), grpc.WithChainUnaryInterceptor(f.guard.interceptCall), grpc.WithChainStreamInterceptor(f.guard.interceptStream),
 		withTokenlessLoginRetry(func() clientv3.Config {
 			current := config
-			current.DialOptions = f.config.DialOptions
+			current.DialOptions = plainOptions
 			if client != nil {
 				current.Endpoints = client.Endpoints()
 			}
@@ -88,11 +106,6 @@ func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client
 	}
 	if (config.Username == "") != (config.Password == "") {
 		return nil, fmt.Errorf("--%suser %q and --%[1]spassword must be set together", f.prefix, config.Username)
-	}
-	if f.hasTLSFiles() {
-		if config.TLS, err = f.tls.ClientConfig(); err != nil {
-			return nil, fmt.Errorf("load --%[1]scacert, --%[1]scert and --%[1]skey: %w", f.prefix, err)
-		}
 	}
 	if client, err = clientv3.New(config); err == nil {
 		ctx, cancel := context.WithTimeout(ctx, config.DialTimeout)

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nilvane/tailrace"
+	"github.com/nilvane/tailrace/internal/base/commandline"
 )
 
 func newServeCommand() *cobra.Command {
@@ -13,6 +14,7 @@ func newServeCommand() *cobra.Command {
 		Long:  "Run one member. It needs only the bucket: it restores its state and finds its peers from there.",
 		Args:  cobra.NoArgs,
 	}
+	commandline.MarkService(command)
 	flags := addStoreFlags(command)
 	config := tailrace.DefaultConfig()
 	config.AddFlags(command.Flags())

@@ -1,6 +1,10 @@
 package proxy
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/base/commandline"
+)
 
 // NewCommand returns the command that runs a proxy.
 func NewCommand() *cobra.Command {
@@ -11,6 +15,7 @@ func NewCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return Run(command.Context(), config) },
 	}
+	commandline.MarkService(command)
 	config.AddFlags(command.Flags())
 	return command
 }

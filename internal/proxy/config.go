@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -10,21 +9,22 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
-	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/nilvane/tailrace/internal/base/clustername"
+	"github.com/nilvane/tailrace/internal/base/tlsfiles"
 )
 
 // Config has one field for each flag of `tailrace proxy`.
 type Config struct {
-	Endpoints   []string
-	ListenURLs  []string
-	ClusterName string
-	Zone        string
+	Endpoints     []string
+	ListenURLs    []string
+	StaleReadURLs []string
+	ClusterName   string
+	Zone          string
 
-	TrustedCAFile    string
-	CertFile         string
-	KeyFile          string
+	TLS              tlsfiles.ClientFlags
 	ShareCertificate bool
 
 	ProbeInterval time.Duration
@@ -39,11 +39,10 @@ func DefaultConfig() Config {
 func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.Endpoints, "endpoints", c.Endpoints, "client `URLs` of members; the proxy finds the others in the member list")
 	flags.StringSliceVar(&c.ListenURLs, "listen-client-urls", c.ListenURLs, "`URLs` on which to serve clients: http://HOST:PORT on loopback, or unix://PATH")
+	flags.StringSliceVar(&c.StaleReadURLs, "listen-stale-read-urls", c.StaleReadURLs, "further `URLs` that serve only reads and watches, and on which every read is a stale read")
 	flags.StringVar(&c.ClusterName, "cluster-name", c.ClusterName, "`name` or hexadecimal ID of the only cluster that gets calls (default: the cluster at most of --endpoints)")
 	flags.StringVar(&c.Zone, "zone", c.Zone, "failure `zone` of this host; calls prefer the members in it")
-	flags.StringVar(&c.TrustedCAFile, "cacert", c.TrustedCAFile, "PEM `file` with the CAs that verify the members")
-	flags.StringVar(&c.CertFile, "cert", c.CertFile, "PEM `file` with the proxy's client certificate; callers never act as its user")
-	flags.StringVar(&c.KeyFile, "key", c.KeyFile, "PEM `file` with the key of --cert")
+	c.TLS.AddFlags(flags, "")
 	flags.BoolVar(&c.ShareCertificate, "share-certificate", c.ShareCertificate, "serve callers while authentication is disabled, although --cert then gives each of them full access")
 	flags.DurationVar(&c.ProbeInterval, "probe-interval", c.ProbeInterval, "silence after which a member with streams is probed, and the `time` that it has to answer")
 }
@@ -75,15 +74,19 @@ func (e endpoint) isLoopback() bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// parseEndpoints validates c. The TLS configuration is nil for plain endpoints.
-func (c *Config) parseEndpoints() ([]endpoint, *tls.Config, error) {
+// isLocal reports whether e leads to the host that dials it.
+func (e endpoint) isLocal() bool {
+	host, _, _ := net.SplitHostPort(e.address)
+	return e.isLoopback() || net.ParseIP(host).IsUnspecified()
+}
+
+// parseEndpoints validates c.
+func (c *Config) parseEndpoints() ([]endpoint, credentials.TransportCredentials, error) {
 	switch {
 	case len(c.Endpoints) == 0:
 		return nil, nil, errors.New("--endpoints is empty")
 	case len(c.ListenURLs) == 0:
 		return nil, nil, errors.New("--listen-client-urls is empty")
-	case (c.CertFile == "") != (c.KeyFile == ""):
-		return nil, nil, errors.New("--cert and --key must be set together")
 	case c.ProbeInterval <= 0:
 		return nil, nil, fmt.Errorf("--probe-interval must be positive, not %s", c.ProbeInterval)
 	}
@@ -91,7 +94,7 @@ func (c *Config) parseEndpoints() ([]endpoint, *tls.Config, error) {
 		return nil, nil, err
 	}
 	var endpoints []endpoint
-	hasTLSFiles := c.TrustedCAFile != "" || c.CertFile != ""
+	hasTLSFiles := c.TLS.HasFiles()
 	for _, text := range c.Endpoints {
 		parsed, err := parseEndpoint(text, hasTLSFiles)
 		if err != nil {
@@ -105,11 +108,8 @@ func (c *Config) parseEndpoints() ([]endpoint, *tls.Config, error) {
 		if hasTLSFiles {
 			return nil, nil, fmt.Errorf("--cacert and --cert need https in --endpoints, not %q", c.Endpoints[0])
 		}
-		return endpoints, nil, nil
+		return endpoints, insecure.NewCredentials(), nil
 	}
-	tlsConfig, err := transport.TLSInfo{TrustedCAFile: c.TrustedCAFile, CertFile: c.CertFile, KeyFile: c.KeyFile}.ClientConfig()
-	if err != nil {
-		return nil, nil, fmt.Errorf("load --cacert, --cert and --key: %w", err)
-	}
-	return endpoints, tlsConfig, nil
+	tlsCredentials, err := c.TLS.Load()
+	return endpoints, tlsCredentials, err
 }

@@ -53,12 +53,18 @@ func (p *proxy) newForwardingService(service *grpc.ServiceDesc) *grpc.ServiceDes
 	for index, unary := range service.Methods {
 		target := findMethod(service.ServiceName, unary.MethodName)
 		forwarding.Methods[index].Handler = func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			if err := checkReadOnlyCall(ctx, target); err != nil {
+				return nil, err
+			}
 			return p.forwardUnary(ctx, target, decode)
 		}
 	}
 	for index, description := range service.Streams {
 		target := findMethod(service.ServiceName, description.StreamName)
 		forwarding.Streams[index].Handler = func(_ any, stream grpc.ServerStream) error {
+			if err := checkReadOnlyCall(stream.Context(), target); err != nil {
+				return err
+			}
 			return p.runLongCall(stream.Context(), func(call forwardedCall) error {
 				switch target.name {
 				case pb.Watch_Watch_FullMethodName:
@@ -94,7 +100,11 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 	if err := decode(request); err != nil {
 		return nil, err
 	}
+	isForcedStaleRead := p.forceStaleRead(ctx, request)
 	invoke := func(call forwardedCall) error {
+		if isForcedStaleRead {
+			call.dropLeaderRequirement()
+		}
 		if err := p.waitForLeader(call); err != nil {
 			return err
 		}
@@ -192,6 +202,9 @@ func (p *proxy) forwardServerStream(call forwardedCall, target method, downstrea
 	request := target.requestType.New().Interface()
 	if err := downstream.RecvMsg(request); err != nil {
 		return err
+	}
+	if p.forceStaleRead(call.ctx, request) {
+		call.dropLeaderRequirement()
 	}
 	ctx, cancelWithCause := context.WithCancelCause(call.ctx)
 	cancel := func() { cancelWithCause(nil) }

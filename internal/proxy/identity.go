@@ -97,6 +97,15 @@ func getMetadata(ctx context.Context, key string) string {
 	return ""
 }
 
+// dropLeaderRequirement lets a member answer the call in an outage of the store.
+func (c *forwardedCall) dropLeaderRequirement() {
+	if c.requiresLeader {
+		outgoing, _ := metadata.FromOutgoingContext(c.ctx)
+		outgoing.Delete(rpctypes.MetadataRequireLeaderKey)
+		c.ctx, c.requiresLeader = metadata.NewOutgoingContext(c.ctx, outgoing), false
+	}
+}
+
 // convertError gives an anonymous caller the error that it would get without anonymousToken.
 func (c forwardedCall) convertError(err error) error {
 	if c.token == "" && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {

@@ -22,7 +22,7 @@ const (
 	http2Prefix = "PRI"
 )
 
-// port is one of --listen-client-urls.
+// port is one of --listen-client-urls and --listen-stale-read-urls.
 type port struct {
 	net.Listener
 	url string
@@ -52,6 +52,8 @@ type caller struct {
 	// number lets members give each connection its own share.
 	number    uint64
 	listenURL string
+	// isReadOnly is set at one of --listen-stale-read-urls.
+	isReadOnly bool
 }
 
 // callerConn is a connection whose first bytes were read to select its server.
@@ -99,7 +101,7 @@ func (q *connectionQueue) Close() error {
 func (q *connectionQueue) Addr() net.Addr { return q.address }
 
 // acceptConnections returns once ctx has ended and source is closed.
-func (p *proxy) acceptConnections(ctx context.Context, source port, grpcQueue, httpQueue *connectionQueue) {
+func (p *proxy) acceptConnections(ctx context.Context, source port, isReadOnly bool, grpcQueue, httpQueue *connectionQueue) {
 	for {
 		conn, err := source.Accept()
 		if err != nil && ctx.Err() != nil {
@@ -110,7 +112,7 @@ func (p *proxy) acceptConnections(ctx context.Context, source port, grpcQueue, h
 			time.Sleep(acceptRetryInterval)
 			continue
 		}
-		go routeConnection(conn, &caller{conn.LocalAddr(), p.callerCount.Add(1), source.url}, grpcQueue, httpQueue)
+		go routeConnection(conn, &caller{conn.LocalAddr(), p.callerCount.Add(1), source.url, isReadOnly}, grpcQueue, httpQueue)
 	}
 }
 

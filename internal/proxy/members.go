@@ -167,7 +167,7 @@ func (p *proxy) selectEndpoint(urls []string) (selected endpoint, found bool) {
 	seeds := p.members.seeds
 	for _, text := range urls {
 		parsed, err := parseEndpoint(text, false)
-		if err != nil || parsed.usesTLS != seeds[0].usesTLS || parsed.isLoopback() && !slices.ContainsFunc(seeds, endpoint.isLoopback) || p.isOwnEndpoint(parsed) {
+		if err != nil || parsed.usesTLS != seeds[0].usesTLS || parsed.isLocal() && !slices.ContainsFunc(seeds, endpoint.isLocal) || p.isOwnEndpoint(parsed) {
 			continue
 		}
 		if !found || slices.Contains(seeds, parsed) {

@@ -4,7 +4,6 @@ package proxy
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"math"
@@ -18,7 +17,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	_ "google.golang.org/grpc/encoding/gzip" // Members accept compressed requests too.
 	protocodec "google.golang.org/grpc/encoding/proto"
@@ -58,7 +56,8 @@ var services = []*grpc.ServiceDesc{
 type proxy struct {
 	config Config
 	// drainCtx ends when the proxy begins to stop.
-	drainCtx    context.Context
+	drainCtx context.Context
+	// ports has those of --listen-client-urls, and then those of --listen-stale-read-urls.
 	ports       []port
 	callerCount atomic.Uint64
 
@@ -69,6 +68,8 @@ type proxy struct {
 	tokens    tokenExtensions
 	// Stale reads have their own limit, because they go on in an outage of the store.
 	overdueCalls, overdueStaleReads overdueCalls
+	// hasForcedStaleRead is set if there was one since refreshRevision last ran.
+	hasForcedStaleRead atomic.Bool
 	// watchStreams has each open *watchStream as a key.
 	watchStreams sync.Map
 	rangeStreams rangeStreams
@@ -81,13 +82,13 @@ func Run(ctx context.Context, config Config) error { return runOnNetwork(ctx, co
 
 // runOnNetwork is Run with replaceable listeners and dialers.
 func runOnNetwork(ctx context.Context, config Config, listen func(url string) (port, error), dialOptions ...grpc.DialOption) error {
-	seeds, tlsConfig, err := config.parseEndpoints()
+	seeds, transportCredentials, err := config.parseEndpoints()
 	if err != nil {
 		return err
 	}
 	p := &proxy{config: config, drainCtx: ctx, tokens: tokenExtensions{byToken: map[string]*extendedToken{}}}
 	p.members.seeds, p.members.resolver, p.members.known = seeds, manual.NewBuilderWithScheme("tailrace"), map[endpoint]*knownEndpoint{}
-	p.gate.requiresAuth, p.gate.opened = config.CertFile != "" && !config.ShareCertificate, make(chan struct{})
+	p.gate.requiresAuth, p.gate.opened = config.TLS.CertificateFile != "" && !config.ShareCertificate, make(chan struct{})
 	defer p.closePorts()
 	for _, text := range config.ListenURLs {
 		opened, err := listen(text)
@@ -96,12 +97,19 @@ func runOnNetwork(ctx context.Context, config Config, listen func(url string) (p
 		}
 		p.ports = append(p.ports, opened)
 	}
+	for _, text := range config.StaleReadURLs {
+		opened, err := listen(text)
+		if err != nil {
+			return fmt.Errorf("--listen-stale-read-urls: %w", err)
+		}
+		p.ports = append(p.ports, opened)
+	}
 	for index, seed := range seeds {
 		if p.isOwnEndpoint(seed) {
 			return fmt.Errorf("--endpoints has %q, which is the proxy's own address in --listen-client-urls", config.Endpoints[index])
 		}
 	}
-	if p.conn, err = p.dialMembers(tlsConfig, dialOptions); err != nil {
+	if p.conn, err = p.dialMembers(loopGuard{transportCredentials, p.ports}, dialOptions); err != nil {
 		return err
 	}
 	defer p.conn.Close()
@@ -115,11 +123,7 @@ func (p *proxy) closePorts() {
 	}
 }
 
-func (p *proxy) dialMembers(tlsConfig *tls.Config, dialOptions []grpc.DialOption) (*grpc.ClientConn, error) {
-	transportCredentials := insecure.NewCredentials()
-	if tlsConfig != nil {
-		transportCredentials = credentials.NewTLS(tlsConfig)
-	}
+func (p *proxy) dialMembers(transportCredentials credentials.TransportCredentials, dialOptions []grpc.DialOption) (*grpc.ClientConn, error) {
 	p.members.updateEndpoints(nil)
 	p.members.resolver.InitialState(p.members.newResolverState())
 	reconnection := backoff.DefaultConfig
@@ -162,9 +166,13 @@ func (p *proxy) serveCallers(ctx context.Context) {
 	tasks.Go(func() { _ = httpServer.Serve(httpQueue) })
 	tasks.Go(func() { p.followMembers(ctx) })
 	tasks.Go(func() { p.runAccessChecks(ctx) })
-	for _, source := range p.ports {
-		tasks.Go(func() { p.acceptConnections(ctx, source, grpcQueue, httpQueue) })
-		slog.InfoContext(ctx, "serving clients", "url", source.url)
+	if len(p.config.StaleReadURLs) > 0 {
+		tasks.Go(func() { p.refreshRevision(ctx) })
+	}
+	for index, source := range p.ports {
+		isReadOnly := index >= len(p.config.ListenURLs)
+		tasks.Go(func() { p.acceptConnections(ctx, source, isReadOnly, grpcQueue, httpQueue) })
+		slog.InfoContext(ctx, "serving clients", "url", source.url, "only_stale_reads", isReadOnly)
 	}
 
 	<-ctx.Done()

@@ -153,14 +153,15 @@ func TestTruncatedBundleDoesNotReplaceWholeOne(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, append(bytes.Clone(first), suffix...), 0o600))
 		}
 		writeBundle(second[:100])
-		certificates, err := LoadCertificates(options, discardLogger)
+		var warnings bytes.Buffer
+		certificates, err := LoadCertificates(options, slog.New(slog.NewTextHandler(&warnings, nil)))
 		require.NoError(t, err, "earlier releases start with such a file")
 		writeBundle(second)
 		whole := certificates.getParsedFiles()
 		for length := 1; length < len(second)-1; length++ {
 			writeBundle(second[:length])
 			require.Same(t, whole, certificates.getParsedFiles(), "length %d", length)
-			require.Contains(t, certificates.lastError, path)
+			require.Contains(t, warnings.String(), path)
 		}
 		writeBundle([]byte("\nsubject=removed\n# -----BEGIN CERTIFICATE-----\n"))
 		require.NotSame(t, whole, certificates.getParsedFiles(), "text outside the blocks is valid")

@@ -5,16 +5,15 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"net"
-	"os"
 	"slices"
-	"sync"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/tlsfiles"
 )
 
 // TLSOptions names the PEM files of a TLS port.
@@ -35,17 +34,13 @@ type TLSOptions struct {
 	WaitForHandshake func(context.Context, net.Conn) error
 }
 
-// Certificates reads the TLS files at every handshake and parses them when
-// their content has changed, so a rotation needs no restart or signal.
+// Certificates has the files as they are at each handshake.
 type Certificates struct {
-	options TLSOptions
-	logger  *slog.Logger
-
-	mutex     sync.Mutex
-	contents  [][]byte
-	parsed    *parsedFiles
-	revoked   revokedSerials
-	lastError string
+	options  TLSOptions
+	logger   *slog.Logger
+	reloader *tlsfiles.Reloader[*parsedFiles]
+	// revoked is the result of the last parse, and only parseFiles uses it.
+	revoked revokedSerials
 }
 
 // parsedFiles is immutable.
@@ -58,7 +53,12 @@ type parsedFiles struct {
 // LoadCertificates fails if the files are not valid now.
 func LoadCertificates(options TLSOptions, logger *slog.Logger) (*Certificates, error) {
 	c := &Certificates{options: options, logger: logger}
-	return c, c.reloadFiles()
+	var files tlsfiles.Files
+	files.Certificate.Path, files.Key.Path = options.CertificateFile, options.KeyFile
+	files.TrustedCAs.Path, files.Revocations.Path = options.TrustedCAFile, options.RevocationListFile
+	var err error
+	c.reloader, err = tlsfiles.NewReloader(files, c.parseFiles, logger)
+	return c, err
 }
 
 // GetExpiries returns when the first certificate of the server's chain expires, and the first trusted CA, if there is any.
@@ -83,96 +83,39 @@ func (c *Certificates) newListenerConfig(servesHTTP2 func() bool) *tls.Config {
 	}}
 }
 
-// getParsedFiles keeps the previous files while the new ones are invalid, as they
-// are between the replacement of a certificate and that of its key.
-func (c *Certificates) getParsedFiles() *parsedFiles {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if err := c.reloadFiles(); err == nil {
-		c.lastError = ""
-	} else if err.Error() != c.lastError {
-		c.lastError = err.Error()
-		c.logger.Warn("reloading the TLS files failed; the previous ones stay in use", "error", err)
-	}
-	return c.parsed
-}
+func (c *Certificates) getParsedFiles() *parsedFiles { return c.reloader.GetValue() }
 
-func (c *Certificates) reloadFiles() error {
-	paths := []string{c.options.CertificateFile, c.options.KeyFile, c.options.TrustedCAFile, c.options.RevocationListFile}
-	contents := make([][]byte, len(paths))
-	for index, path := range paths {
-		if path == "" {
-			continue
-		}
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		contents[index] = bytes.TrimPrefix(content, []byte("\ufeff"))
-	}
-	if slices.EqualFunc(contents, c.contents, bytes.Equal) {
-		return nil
-	}
-	// A damaged chain or CA bundle must not replace a whole one. The first load accepts it, so that an upgraded member starts.
-	for _, index := range []int{0, 2} {
-		if c.parsed != nil && hasIncompletePEMBlock(contents[index]) && !hasIncompletePEMBlock(c.contents[index]) {
-			return fmt.Errorf("%q has an incomplete or damaged PEM block", paths[index])
-		}
-	}
-	revoked, err := c.loadRevocations(contents[3])
+func (c *Certificates) parseFiles(files tlsfiles.Files) (*parsedFiles, error) {
+	o := &c.options
+	revoked, err := c.loadRevocations(files.Revocations.Content)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	parsed, err := c.options.parseFiles(contents[0], contents[1], contents[2], revoked)
-	if err == nil {
-		c.contents, c.parsed, c.revoked = contents, parsed, revoked
-	}
-	return err
-}
-
-func (o *TLSOptions) parseFiles(chain, key, trustedCAs []byte, revoked revokedSerials) (*parsedFiles, error) {
-	certificate, err := tls.X509KeyPair(chain, key)
+	certificate, err := files.ParseKeyPair()
 	if err != nil {
-		return nil, fmt.Errorf("load certificate %q with key %q: %w", o.CertificateFile, o.KeyFile, err)
+		return nil, err
 	}
 	config := &tls.Config{
 		Certificates: []tls.Certificate{certificate}, MinVersion: o.MinVersion, MaxVersion: o.MaxVersion, CipherSuites: o.CipherSuites,
 		NextProtos: []string{protocolHTTP1, protocolHTTP2},
 	}
 	if o.TrustedCAFile != "" {
-		config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, x509.NewCertPool()
-		if !config.ClientCAs.AppendCertsFromPEM(trustedCAs) {
-			return nil, fmt.Errorf("trusted CA file %q holds no PEM certificate", o.TrustedCAFile)
+		config.ClientAuth = tls.RequireAndVerifyClientCert
+		if config.ClientCAs, err = files.ParseTrustedCAs(); err != nil {
+			return nil, err
 		}
 		// Unlike VerifyPeerCertificate, this also runs for a resumed session.
 		config.VerifyConnection = func(state tls.ConnectionState) error { return o.checkClient(state.VerifiedChains[0], revoked) }
 	}
-	parsed := &parsedFiles{config, config.Clone(), findFirstExpiry(chain), findFirstExpiry(trustedCAs)}
+	parsed := &parsedFiles{config, config.Clone(), findFirstExpiry(files.Certificate.Content), findFirstExpiry(files.TrustedCAs.Content)}
 	parsed.preferringHTTP2.NextProtos = []string{protocolHTTP2, protocolHTTP1}
+	c.revoked = revoked
 	return parsed, nil
-}
-
-func decodePEM(content []byte) (blocks [][]byte) {
-	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		blocks = append(blocks, block.Bytes)
-	}
-	return blocks
-}
-
-// hasIncompletePEMBlock reports a block that pem.Decode skips, or a last line that ends within a begin marker.
-func hasIncompletePEMBlock(content []byte) bool {
-	beginMarker, beginCount := []byte("-----BEGIN "), 0
-	for line := range bytes.Lines(content) {
-		if bytes.HasPrefix(line, beginMarker) || bytes.HasPrefix(beginMarker, line) {
-			beginCount++
-		}
-	}
-	return beginCount > len(decodePEM(content))
 }
 
 // findFirstExpiry skips what is no certificate, as the pool of CAs does.
 func findFirstExpiry(content []byte) (first time.Time) {
-	for _, block := range decodePEM(content) {
+	for _, block := range tlsfiles.DecodePEM(content) {
 		if certificate, err := x509.ParseCertificate(block); err == nil && (first.IsZero() || certificate.NotAfter.Before(first)) {
 			first = certificate.NotAfter
 		}
@@ -199,7 +142,7 @@ func (r revokedSerials) getRevocations(issuer string) issuerRevocations {
 // splitRevocationLists returns the DER parts of content. pem.Decode alone skips a damaged or incomplete block.
 func splitRevocationLists(content []byte) ([][]byte, error) {
 	const beginMarker, endMarker = "-----BEGIN", "-----END"
-	lists := decodePEM(content)
+	lists := tlsfiles.DecodePEM(content)
 	if lists == nil {
 		return [][]byte{content}, nil
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	variablePrefix = "TAILRACE_"
+	variablePrefix     = "TAILRACE_"
+	fallbackAnnotation = "fallback-variable"
 	// maxTypoCount is the edit distance up to which a variable counts as a misspelling.
 	maxTypoCount = 2
 )
@@ -27,6 +28,13 @@ func FormatVariableName(flagName string) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
+// AcceptEtcdctlVariables lets etcdctl's variable supply the default of each of flagNames.
+func AcceptEtcdctlVariables(flags *pflag.FlagSet, flagNames ...string) {
+	for _, name := range flagNames {
+		flags.Lookup(name).Annotations = map[string][]string{fallbackAnnotation: {"ETCDCTL_" + strings.TrimPrefix(FormatVariableName(name), variablePrefix)}}
+	}
+}
+
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
@@ -34,6 +42,14 @@ func applyEnvironment(flags *pflag.FlagSet) error {
 		if value := os.Getenv(variable); value != "" && !flag.Changed {
 			if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", variable, err))
+			}
+		}
+		// The flag does not count as given, so the variable selects no other form of a command.
+		for _, fallback := range flag.Annotations[fallbackAnnotation] {
+			if value := os.Getenv(fallback); value != "" && !flag.Changed {
+				if err := flag.Value.Set(value); err != nil {
+					errs = append(errs, fmt.Errorf("%s: %w", fallback, err))
+				}
 			}
 		}
 	})
