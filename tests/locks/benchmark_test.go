@@ -77,19 +77,21 @@ func BenchmarkHandOffs(b *testing.B) {
 			}), "hand-offs/s")
 		})
 	}
-	b.Run("mutex/waiters=8", func(b *testing.B) {
-		var mutexes []*concurrency.Mutex
-		for range 8 {
-			mutexes = append(mutexes, concurrency.NewMutex(testassert.RequireOK(concurrency.NewSession(client))(b), b.Name()))
-		}
-		b.ReportMetric(measureRate(b, len(mutexes), func(ctx context.Context, worker int) (bool, error) {
-			err := mutexes[worker].Lock(ctx)
-			if err == nil {
-				err = mutexes[worker].Unlock(ctx)
+	for kind, newMutex := range mutexKinds {
+		b.Run(kind+"-mutex/waiters=8", func(b *testing.B) {
+			var mutexes []mutex
+			for range 8 {
+				mutexes = append(mutexes, newMutex(newSession(b, client), b.Name()))
 			}
-			return err == nil, err
-		}, func() {}), "hand-offs/s")
-	})
+			b.ReportMetric(measureRate(b, len(mutexes), func(ctx context.Context, worker int) (bool, error) {
+				err := mutexes[worker].Lock(ctx)
+				if err == nil {
+					err = mutexes[worker].Unlock(ctx)
+				}
+				return err == nil, err
+			}, func() {}), "hand-offs/s")
+		})
+	}
 	b.Run("compare-and-swap/clients=32", func(b *testing.B) {
 		revisions := make([]int64, 32)
 		b.ReportMetric(measureRate(b, len(revisions), func(ctx context.Context, worker int) (bool, error) {

@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+)
+
+// Mutex replaces concurrency.Mutex, whose keys and errors it has, so both exclude each other.
+// Its waiters wait on a member, so a hand-off takes one round trip to the store instead of three.
+// It is not safe for concurrent use, and must not share both its session and its name with another mutex.
+type Mutex struct {
+	candidate candidate
+}
+
+// NewMutex returns an unlocked mutex.
+func NewMutex(session *concurrency.Session, name string) *Mutex {
+	return &Mutex{candidate{session: session, name: name}}
+}
+
+// Lock waits until the session owns the mutex. After an error it spends up to 5 s on the
+// removal of its key. If that fails too, the next Lock or Unlock removes the key.
+func (m *Mutex) Lock(ctx context.Context) error { return m.candidate.campaign(ctx, "") }
+
+// TryLock returns concurrency.ErrLocked if another session owns the mutex.
+func (m *Mutex) TryLock(ctx context.Context) error {
+	c := &m.candidate
+	return c.acquire(ctx, func() error {
+		client := c.session.Client()
+		// The put also keeps the withdrawal of an earlier, failed Lock from deleting the key.
+		put := clientv3.OpPut(c.key, "", clientv3.WithLease(c.session.Lease()))
+		isFree := clientv3.Compare(clientv3.CreateRevision(c.name+"/"), "=", 0).WithPrefix()
+		response, err := client.Txn(ctx).If(isFree).Then(put).Else(clientv3.OpGet(c.key, clientv3.WithCountOnly())).Commit()
+		if err != nil {
+			return err
+		}
+		if response.Succeeded {
+			c.createRevision, c.header = response.Header.Revision, response.Header
+			return nil
+		}
+		if response.Responses[0].GetResponseRange().Count == 0 {
+			return concurrency.ErrLocked
+		}
+		return m.renewOwnership(ctx, put)
+	})
+}
+
+// renewOwnership applies put if the session's existing key is the owner.
+func (m *Mutex) renewOwnership(ctx context.Context, put clientv3.Op) error {
+	c := &m.candidate
+	owners, err := c.session.Client().Get(ctx, c.name+"/", clientv3.WithFirstCreate()...)
+	if err != nil {
+		return err
+	}
+	if len(owners.Kvs) == 0 || string(owners.Kvs[0].Key) != c.key {
+		return concurrency.ErrLocked
+	}
+	revision := owners.Kvs[0].CreateRevision
+	response, err := c.session.Client().Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(c.key), "=", revision)).Then(put).Commit()
+	if err != nil {
+		return err
+	}
+	if !response.Succeeded {
+		return concurrency.ErrLocked
+	}
+	c.createRevision, c.header = revision, response.Header
+	return nil
+}
+
+// Unlock deletes the key, and may be repeated after an error. It returns concurrency.ErrLockReleased if there is none.
+func (m *Mutex) Unlock(ctx context.Context) error {
+	if m.candidate.key == "" {
+		return concurrency.ErrLockReleased
+	}
+	return m.candidate.release(ctx)
+}
+
+// IsOwner returns a comparison that holds only while the last acquisition lasts. Guard the owner's writes with it.
+func (m *Mutex) IsOwner() clientv3.Cmp {
+	if !m.candidate.isOwner {
+		return clientv3.Compare(clientv3.CreateRevision(m.candidate.name+"/"), "=", -1)
+	}
+	return clientv3.Compare(clientv3.CreateRevision(m.candidate.key), "=", m.candidate.createRevision)
+}
+
+// Key returns the key of the session, or "" after Unlock.
+func (m *Mutex) Key() string { return m.candidate.key }
+
+// Header returns the header of the last acquisition or release.
+func (m *Mutex) Header() *pb.ResponseHeader { return m.candidate.header }
