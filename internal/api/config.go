@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -106,12 +107,12 @@ func (c *Config) validate() error {
 	switch {
 	case len(c.ListenURLs) == 0:
 		return errors.New("--listen-client-urls is empty")
-	case c.AuthTokenTTLSeconds <= 0:
-		return fmt.Errorf("--auth-token-ttl must be positive, not %d", c.AuthTokenTTLSeconds)
+	case c.AuthTokenTTLSeconds <= 0 || c.AuthTokenTTLSeconds > math.MaxInt32:
+		return fmt.Errorf("--auth-token-ttl must be positive and at most %d, not %d", math.MaxInt32, c.AuthTokenTTLSeconds)
 	case c.BcryptCost < bcrypt.MinCost || c.BcryptCost > auth.MaxHashCost:
 		return fmt.Errorf("--bcrypt-cost must be from %d to %d, not %d", bcrypt.MinCost, auth.MaxHashCost, c.BcryptCost)
 	case min(c.KeepaliveMinTime, c.KeepaliveInterval, c.KeepaliveTimeout) < 0:
-		return fmt.Errorf("the --grpc-keepalive flags must not be negative, but are %v, %v and %v", c.KeepaliveMinTime, c.KeepaliveInterval, c.KeepaliveTimeout)
+		return fmt.Errorf("--grpc-keepalive-min-time, --grpc-keepalive-interval and --grpc-keepalive-timeout must not be negative, but are %v, %v and %v", c.KeepaliveMinTime, c.KeepaliveInterval, c.KeepaliveTimeout)
 	case c.MaxInflightRequests < 0:
 		return fmt.Errorf("--max-inflight-requests must not be negative, but is %d", c.MaxInflightRequests)
 	case c.LockDeadlinePercentile < 0 || c.LockDeadlinePercentile > 100:

@@ -84,6 +84,23 @@ func listenOnEndpoints(router *clientport.Router, endpoints []endpoint, certific
 	return urls, nil
 }
 
+// resolveAdvertisedURLs replaces the unspecified address, with which each client would dial its own host, by this host's name.
+func resolveAdvertisedURLs(texts []string) ([]string, error) {
+	urls := slices.Clone(texts)
+	for index, text := range texts {
+		target, err := url.Parse(text)
+		if err != nil || !strings.HasPrefix(target.Scheme, "http") || target.Hostname() != "" && !net.ParseIP(target.Hostname()).IsUnspecified() {
+			continue
+		}
+		host, err := os.Hostname()
+		if err != nil {
+			return nil, fmt.Errorf("--advertise-client-urls %s: %w", text, err)
+		}
+		urls[index] = target.Scheme + "://" + net.JoinHostPort(host, target.Port())
+	}
+	return urls, nil
+}
+
 // listen returns a URL that reaches the port, also if e has port 0 or the unspecified address.
 func (e endpoint) listen(router *clientport.Router, certificates *clientport.Certificates) (string, error) {
 	scheme := "https://"

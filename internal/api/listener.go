@@ -140,7 +140,9 @@ func (l *Listener) openPorts(registerer prometheus.Registerer) error {
 		return fmt.Errorf("--listen-client-urls: %w", err)
 	}
 	if len(config.AdvertiseURLs) > 0 {
-		l.advertisedURLs = config.AdvertiseURLs
+		if l.advertisedURLs, err = resolveAdvertisedURLs(config.AdvertiseURLs); err != nil {
+			return err
+		}
 	}
 	if _, err = listenOnEndpoints(l.httpClients, httpEndpoints, certificates); err != nil {
 		return fmt.Errorf("--listen-client-http-urls: %w", err)

@@ -24,8 +24,8 @@ func (s *maintenanceService) Status(ctx context.Context, _ *pb.StatusRequest) (*
 		return nil, err
 	}
 	header, position := s.newCurrentHeader(), s.state.Position()
-	// The two sizes are equal because no space waits for a defragmentation.
-	size := s.state.UsedBytes()
+	// The two sizes are equal because no space waits for a defragmentation. etcdctl divides by them.
+	size := max(s.state.UsedBytes(), 1)
 	response := &pb.StatusResponse{
 		Header: header, Version: gateway.EtcdVersion, StorageVersion: gateway.EtcdClusterVersion,
 		DbSize: size, DbSizeInUse: size, DbSizeQuota: s.state.Settings().QuotaBytes,

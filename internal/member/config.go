@@ -16,6 +16,7 @@ import (
 const (
 	maxLeasePeriod = time.Hour
 	minPutBudget   = 5
+	maxPutBudget   = 1_000_000
 	minCacheMiB    = 16
 	minMemoryMiB   = budget.MinMemoryBytes >> 20
 	maxSizeMiB     = 1 << 30
@@ -72,8 +73,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--lease-failover-period must be positive and at most %v, not %v", maxLeasePeriod, c.LeasePeriods.Failover)
 	case c.LeasePeriods.Reconnect <= 0 || c.LeasePeriods.Reconnect > maxLeasePeriod:
 		return fmt.Errorf("--lease-reconnect-period must be positive and at most %v, not %v", maxLeasePeriod, c.LeasePeriods.Reconnect)
-	case c.Tuning.PutBudget < minPutBudget:
-		return fmt.Errorf("--put-budget must be at least %d, not %d", minPutBudget, c.Tuning.PutBudget)
+	case c.Tuning.PutBudget < minPutBudget || c.Tuning.PutBudget > maxPutBudget:
+		return fmt.Errorf("--put-budget must be at least %d and at most %d, not %d", minPutBudget, maxPutBudget, c.Tuning.PutBudget)
 	}
 	return nil
 }
