@@ -87,8 +87,8 @@ func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client
 	if config.DialOptions, err = f.appendTLSOption(slices.Clip(config.DialOptions), endpoints); err != nil {
 		return nil, err
 	}
-	plainOptions := slices.Clip(config.DialOptions)
-	config.DialOptions = append(plainOptions,
+	plainOptions := slices.Clone(config.DialOptions)
+	config.DialOptions = append(config.DialOptions,
 		migrate.WithSharedLogins(), grpc.WithChainUnaryInterceptor(f.guard.interceptCall), grpc.WithChainStreamInterceptor(f.guard.interceptStream),
 		withTokenlessLoginRetry(func() clientv3.Config {
 			current := config

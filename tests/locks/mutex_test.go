@@ -3,6 +3,7 @@ package locks_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -68,6 +69,10 @@ func TestMutexBehavesAsTheStockOne(t *testing.T) {
 		startWaiter(waitCtx)
 		cancel()
 		require.ErrorIs(t, <-result, context.Canceled)
+		if name == "stock" {
+			// It leaves its key if the cancellation precedes the response to its transaction.
+			testassert.RequireOK(etcd.Delete(ctx, fmt.Sprintf("%s/%x", name, otherSession.Lease())))(t)
+		}
 		testassert.WaitUntil(t, "the waiter's key is deleted", func() bool { return countKeys(ctx, t, etcd, name+"/") == 1 })
 
 		startWaiter(ctx)
