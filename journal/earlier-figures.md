@@ -229,7 +229,7 @@ Tailrace's cores exclude those of the object store.
 
 ### Other traffic
 
-Each row runs beside the reference load or changes it; [Benchmarking](../docs/benchmarking.md#other-scenarios) has the arguments. The target
+Each row runs beside the reference load or changes it; [Benchmarking](details/benchmarking.md#other-scenarios) has the arguments. The target
 is a p99 of 150 for the reference load. In the runs with 1 GB, one generator lagged, and the reference load alone had 128 / 131.
 
 | Scenario | Write / read p99 with 20 GB | With 1 GB† | Also |
@@ -245,11 +245,11 @@ is a p99 of 150 for the reference load. In the runs with 1 GB, one generator lag
 | 100 unlimited ranges of 20 MB | 116 / 106 | **170 / 176** | Take 7.5-8.0 s |
 | Deleting a million keys in one request | | 133 / 137 | Takes 59 ms |
 
-[The cost of a request](../docs/request-cost.md#measuring) has the figures for costly transactions.
+[The cost of a request](details/request-cost.md#measuring) has the figures for costly transactions.
 
 ### Overload
 
-[Overload](../docs/overload.md) describes the admission of this version, which has no figures from an idle machine yet. It makes a burst wait where 0.1.2 refused it, and
+[Overload](../docs/limits.md#overload) describes the admission of this version, which has no figures from an idle machine yet. It makes a burst wait where 0.1.2 refused it, and
 that has a cost in lasting overload. These are single runs of the test bed on a loaded machine:
 
 | Bottleneck | This version | The admission of 0.1.2 |

@@ -56,7 +56,7 @@ Giving that up at 0.4 s of delay, not 1 s, lowered the peak to 0.9 s, and the p9
 
 ## Open
 
-- [The figures](../docs/overload.md#beside-a-noisy-client) miss 1.25 times beside descending reads, large overwrites and all together. Descending reads took the member to 4.4 cores, at about 1.4 ms
+- [The figures](details/overload.md#beside-a-noisy-client) miss 1.25 times beside descending reads, large overwrites and all together. Descending reads took the member to 4.4 cores, at about 1.4 ms
   each: every step of the bisection scans the range's last partial bucket again, and only 32 units of that are charged. Lower limits for utilization and latency were not tried.
 - The last comparison of saturated processors offered about what that host sustained. Twice that was not measured again after the refusal before decoding.
 - A client that stays below 8 MiB/s on each member, over many light connections, is never heavy, so spreading does gain it up to that much.

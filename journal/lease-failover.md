@@ -25,7 +25,7 @@ In the congested run, every entry of a member's group restarted its stall timer,
 
 ## Design
 
-[The manual](../docs/leases.md#when-a-lease-expires) has the rules. A review proposed them in outline, and these parts changed when they were checked against the code.
+[The manual](details/leases.md#when-a-lease-expires) has the rules. A review proposed them in outline, and these parts changed when they were checked against the code.
 The rejected options were reasoned about, and not run.
 
 | Proposal | Fault | Built instead |

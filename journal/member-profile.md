@@ -3,7 +3,7 @@
 ## Problem
 
 [member-capacity.md](member-capacity.md) left 16x missed, and named a new stored format as the next step. This entry profiles the whole member, sockets included, and
-covers its recovery and a small member. [The manual](../docs/member-capacity.md) has the commands and the current figures.
+covers its recovery and a small member. [The manual](../docs/performance.md) has the commands and the current figures.
 
 ## Roofline
 

@@ -106,7 +106,7 @@ These kernels start with `sched_vcpu_pack=15 preempt=none` and tick every 4 ms, 
 ## The load after an idle pause
 
 Release 0.1.2 once had a write p99 of 672 at 3x, after 30 minutes at 1x and an idle pause. The same sequence now gave 266, and 231 when 3x was repeated without a pause
-([the manual](../docs/performance.md#higher-loads)). So the 672 was **not reproduced, and its cause is not found**. What the runs show:
+([the manual](details/performance.md#higher-loads)). So the 672 was **not reproduced, and its cause is not found**. What the runs show:
 
 - The guess of evicted pages is weak. Two idle minutes took about 1 GB of a member's 9-10 GB of page cache. At 3x it then read 3,700-4,300 blocks a second, against 3,300-3,900 without a pause, at 0.1-0.3 ms each.
 - Single machines set the tail. In one run the members' write p99 ranged from 114 to 455, and the same member was the best in every run.

@@ -1,4 +1,4 @@
-// Package operations_test runs the commands and procedures of docs/operations.md.
+// Package operations_test runs the commands and procedures of docs/deploy.md and docs/runbook.md.
 package operations_test
 
 import (

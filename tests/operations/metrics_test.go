@@ -30,7 +30,7 @@ func TestAlertsAndManualUseExportedMetrics(t *testing.T) {
 	metrics := fetchMetrics(t, c.Members[0].Endpoint())
 	exported := metricName.FindAllString(metrics, -1)
 	alerts := string(testassert.RequireOK(os.ReadFile("../../deploy/prometheus-alerts.yaml"))(t))
-	for _, text := range []string{alerts, string(testassert.RequireOK(os.ReadFile("../../docs/operations.md"))(t))} {
+	for _, text := range []string{alerts, string(testassert.RequireOK(os.ReadFile("../../docs/monitoring.md"))(t))} {
 		names := metricName.FindAllString(text, -1)
 		require.NotEmpty(t, names)
 		assert.Subset(t, exported, names)

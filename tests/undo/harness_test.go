@@ -1,4 +1,4 @@
-// Package undo_test runs the commands and procedures of docs/recovery.md on real processes.
+// Package undo_test runs the commands and procedures of docs/backup-and-restore.md on real processes.
 package undo_test
 
 import (

@@ -78,7 +78,7 @@ func (f *fixture) encodeEntry(position uint64, batches ...logformat.Batch) []byt
 	return f.encodeEntryAfter(position, position-1, batches...)
 }
 
-// encodeEntryAfter follows docs/storage.md.
+// encodeEntryAfter follows docs/formats.md.
 func (f *fixture) encodeEntryAfter(position, predecessor uint64, batches ...logformat.Batch) []byte {
 	w := codec.Writer("TRLG\x02")
 	hasPredecessor := position > 1 && !f.omitsPredecessors

@@ -15,7 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/localfs"
 )
 
-// The entries of a data directory; docs/storage.md describes them.
+// The entries of a data directory; docs/formats.md describes them.
 const (
 	lockName            = "lock"
 	restoreRequiredFile = "restore-required"

@@ -17,7 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
-// property is what a violation names. The numbers are those of the promises in docs/testing.md.
+// property is what a violation names. The numbers are those of the promises in docs/contributing.md.
 type property string
 
 const (

@@ -101,7 +101,7 @@ func (w *simulatedCluster) waitForExpiryOrRenewal(ctx context.Context, id int64)
 	return false
 }
 
-// computeExpiryTimeout returns the bound of docs/leases.md, from a time at which all members serve.
+// computeExpiryTimeout returns the bound of docs/leases-and-locks.md, from a time at which all members serve.
 // The scenarios with a LeaseFault check the tighter bound for a lease whose renewer stays in service.
 func (w *simulatedCluster) computeExpiryTimeout(ttl time.Duration) time.Duration {
 	const maxRankDelay = 1600 * time.Millisecond

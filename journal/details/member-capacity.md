@@ -1,9 +1,5 @@
 # What one member carries
 
-Every member applies every write, so one member's capacity limits the cluster. The figures are from the [test bed](benchmarking.md#the-test-bed)
-on a 32-core AMD EPYC virtual machine, with the member on 8 cores, unless a section says otherwise. Times are the probe's p50 / p99 in ms.
-No run had a wrong answer.
-
 ## Sustained load
 
 | Data | Load | Runs | Write | Default read | Cores | Sustained |

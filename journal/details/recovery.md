@@ -1,33 +1,5 @@
 # Undoing mistakes
 
-The bucket keeps the log and checkpoints for a *recovery window*. The state at any point in it is a checkpoint plus a replay, and
-three commands build on that.
-
-| To | Run |
-|---|---|
-| See who changed a key or a prefix | [`tailrace history`](#history) |
-| Put a key or a prefix back in the running cluster | [`tailrace revert`](#revert) |
-| Copy the cluster, go back in time, or leave a lost region | [`tailrace restore --from`](#restore-from-a-bucket) |
-
-After someone ran `etcdctl del --prefix /routes/` about 40 minutes ago:
-
-```sh
-export TAILRACE_STORE=s3://BUCKET/PREFIX
-tailrace history /routes/ --prefix --since 45m                 # the deletion has revision 8113
-tailrace revert /routes/ --prefix --revision 8112 --endpoints HOST:2379         # shows the difference
-tailrace revert /routes/ --prefix --revision 8112 --endpoints HOST:2379 --yes
-```
-
-A time is RFC 3339, or how long ago (`40m`, `72h`; there is no unit for days). It is compared with the [store's date](storage.md#time) in each entry, which is accurate to about a second.
-For an exact point, use a revision. If the store's date and a member's clock disagree on which changes precede the time, `--at` and `--until` refuse it and name
-both revisions, and `--since` starts at the earlier one. `--at` and `--until` also refuse an age such as `40m` if your own host's clock differs from the store's date by over 5 s.
-An error of up to 10 s can go unnoticed. Until an [upgrade](upgrade.md) is finished, or if both clocks were wrong alike, the commands notice only a date that moves back, by sampling the log.
-`tailrace log` filters by the stored dates, right or wrong.
-
-All three only read the source bucket, with `s3:GetObject` and `s3:ListBucket`, and the cluster may run meanwhile. A replay needs room for one
-database in `--work-dir`, and a restore for two. Long steps log their progress, and Ctrl-C deletes the temporary files.
-These commands, `import`, `status`, `verify` and `log` end with an error once a store request has failed for 10 minutes. Except for `import --follow`, every tool also ends once a call to its endpoints has had no answer for 10 minutes.
-
 ## The recovery window
 
 ```sh
@@ -79,33 +51,6 @@ It lists what took effect, oldest first: no refused write, repeated request or b
   so `--by-user` replays. So does a query whose member sends nothing for 10 s.
 
 [`tailrace log`](operations.md#reading-the-log) takes the same filters, and shows what was proposed.
-
-## Revert
-
-```sh
-tailrace revert KEY [--prefix] (--at TIME | --revision N) --endpoints HOST:2379 [--yes] [--show-values] [-w json]
-```
-
-```
-create "/routes/a": absent -> (212 bytes)
-update "/routes/b": (5 bytes) -> (7 bytes)
-delete "/routes/new": (9 bytes) -> absent
-skip-leased "/routes/lock": absent -> (0 bytes) lease=127387a6fe53be
-From revision 9120 back to revision 8112: 1 keys to create, 1 to update, 1 to delete, and 1 leased keys to skip
-Nothing was changed. To write exactly this difference, replace --at or --revision with --revision 8112 --preview-revision 9120 --yes
-```
-
-It reads the earlier state from the members if they still hold it, and otherwise replays. With `--yes` it writes ordinary transactions, so watchers get ordinary
-events, the keys get new revisions, and the user needs only permission for those keys.
-
-| Case | Result |
-|---|---|
-| A key changes after the preview | It is left, and listed as `skip-changed`. The exit status is 1. A key that was absent in the preview and is absent again counts as unchanged. |
-| `--yes` without `--preview-revision` | The preview is the one that this run prints |
-| A key had a lease then, or has one now | It is left, and listed as `skip-leased`. With `--include-leased` it is reverted, with its old lease if that still exists, and otherwise with none. |
-| More than 32 keys or 256 KiB, or more than the cluster's limits allow | The revert takes several transactions, and says that it is not atomic. A preview knows `--max-request-bytes` only if the user may read the settings. |
-| A value fits in a put, but not together with its comparison | It is left, and listed as `skip-too-large`. The exit status is 1. Raise `--max-request-bytes` and resume. |
-| The command is interrupted | Run it with the flags that it printed. Keys that already have the earlier value count as done. |
 
 ## Restore from a bucket
 

@@ -1,8 +1,5 @@
 # The cost of a request
 
-Every member applies every write, so a costly write would delay all clients.
-The work and memory of applying an entry therefore have a bound that does not depend on the amount of data.
-
 ## Limits
 
 | Setting | Default | Floor | Beyond it |
@@ -44,7 +41,7 @@ The first 512 keys of a write's range deletions do not make it wait, and a Lease
 | A use of a lease by a user who may not write the keys that an unfinished deletion took from it | The check fits in an entry, at the latest when the deletion ends |
 | A nested transaction of more than 384 operations | Its member has fewer than 16,384 such operations in the log. In an outage of the store it times out instead. |
 
-A transaction takes 256 bytes of the [memory for requests](configuration.md#memory) for each operation and comparison. One that needs more than half of
+A transaction takes 256 bytes of the [memory for requests](../../docs/configuration.md#memory) for each operation and comparison. One that needs more than half of
 it, or about 160,000 operations at `--memory-mib 1024`, fails with `ResourceExhausted`.
 
 ## Work outside apply

@@ -1,30 +1,5 @@
 # Storage
 
-The bucket holds the only authoritative state: a log, and checkpoints that let the start of the log
-be deleted. A member's data directory is a cache, unless the bucket [loses objects](#missing-and-changed-objects).
-
-## Bucket layout
-
-Keys are relative to the prefix in `--store`. Positions, segments and checkpoint IDs have 20 decimal
-digits. A segment is `position / segment_size`.
-
-| Key | Content | Deleted |
-|---|---|---|
-| `cluster.json` | Cluster ID, segment size, initial settings, `seeded` after an import or restore, and the CA of peer links with its private key, which [`rotate-keys`](security.md#after-a-leak) replaces | Never |
-| `reservation.json` | The cluster ID of an [import or restore](migration.md#after-an-interrupted-import-or-restore) that has not finished | By that command |
-| `log/<position>` | One entry. An empty object is a tombstone. | With its segment |
-| `pins/<segment>/<random>` | Empty. A member is using the segment. | By the process that created it |
-| `retired/<segment>` | This segment and all below it must not be used again. It holds a version byte, the checksum of each of its entries and a CRC-32, or is empty, as from release 0.2. | Only if no checkpoint justifies it |
-| `checkpoints/data/<id>/<file>.<chunk>` | Up to 2 MiB of a database file that checkpoint `id` uploaded. From feature version 4, an import or restore puts the cluster ID before `<file>`, as the manifest's `key_tag`. | When no checkpoint references it |
-| `checkpoints/data/<id>/manifest.json` | The checkpoint's manifest | With the checkpoint |
-| `checkpoints/data/<id>/progress.json` | The chunks uploaded so far, as a manifest with position 0 | Once the checkpoint is verified or cancelled |
-| `checkpoints/verified/<id>` | A second copy of the manifest, written after verification | With the checkpoint |
-| `checkpoints/retained/<id>` | The same, for an older checkpoint in the [recovery window](recovery.md#the-recovery-window) | With the checkpoint |
-| `selftest/<random>` | Objects of the test of the store, at start-up and [periodically](#checks-of-the-store) | By that test |
-| `proofs/<random>` | Empty. A peer must find it to [prove that it uses this prefix](operations.md#copies-and-duplicates). | By its owner after 15 s, or else after an hour |
-| `members/<member ID>` | The member's name, URLs, public key, feature version, position, state hash and statistics, as JSON | After an hour of silence, or `--log-retention` if longer, by a member that has reached its position. Beyond 64 silent records, after `--log-retention`. |
-| `stops/<member ID>` | The name and position of a member that [stopped](operations.md#when-a-member-stops), and why, as JSON | When that stop ends, or by a serving member that has seen it for 5 minutes |
-
 ## Formats
 
 A member refuses a version that it does not know.
@@ -47,7 +22,7 @@ A member refuses a version that it does not know.
 | Database: the last [correction of the date](#time) and the jump that undid it, at feature version 4 | 1 |
 | Database: the [age clock](#time), the ages of responses and those of checkpoints, from feature version 5 | 1; 1; 1 |
 | Database: marks of history, from feature version 4 | Unchanged. The record ends with a position while the time of the newest mark is provisional. From version 5, the times are those of the age clock. |
-| Apply rules ([feature version](configuration.md#settings)) | 1 to 5. Version 2 adds the `DeletionStep` command and a field of the settings. Version 3 adds the `TimeCorrection` and `Withdrawal` commands, the limits on work, and the recovery window with its `Retain` and `Release` of checkpoints. Version 4 adds no command, but [corrects results of apply](../CHANGELOG.md#from-feature-version-4). Version 5 adds the [age clock](#time) and the cluster's name, and ignores `TimeCorrection`. |
+| Apply rules ([feature version](../../docs/configuration.md#settings)) | 1 to 5. Version 2 adds the `DeletionStep` command and a field of the settings. Version 3 adds the `TimeCorrection` and `Withdrawal` commands, the limits on work, and the recovery window with its `Retain` and `Release` of checkpoints. Version 4 adds no command, but [corrects results of apply](../release-notes.md#from-feature-version-4). Version 5 adds the [age clock](#time) and the cluster's name, and ignores `TimeCorrection`. |
 
 Two files only save time, so a member ignores them if they are damaged or have another version. Without `progress.json` an
 upload starts over, and without `checkpoint-hashes.json` truncation waits for new checkpoints.

@@ -1,9 +1,5 @@
 # Go library
 
-Package `github.com/nilvane/tailrace` runs members inside a Go program. `tailrace serve` is built on it. A member
-serves its client URLs as usual, so the program uses etcd's client or the [Go client](go-client.md).
-`go doc -all github.com/nilvane/tailrace` is the reference, and [example_test.go](../example_test.go) has complete programs.
-
 ## A cluster for a test
 
 ```go
@@ -43,7 +39,7 @@ defer member.Stop()
 | `Initialize` | Creates the cluster, once, as `tailrace init` does. It returns `ErrStoreNotDurable` for a [store that does not sync](stores.md#stores-that-do-not-sync), unless `Store.AssumeDurable` is set |
 | `Start`, `Member.Stop` | Run a member in the background. `Member.Done` is closed if it has to stop by itself, and `Stop` then returns the reason |
 | `Run` | Runs a member until its context ends |
-| `Config.AddFlags` | Adds the [flags of `tailrace serve`](configuration.md) to the program's own |
+| `Config.AddFlags` | Adds the [flags of `tailrace serve`](../../docs/configuration.md) to the program's own |
 | `TuneRuntime` | Tunes the garbage collector as `tailrace serve` does |
 
 ## Sharing a process

@@ -1,22 +1,5 @@
 # Testing
 
-These layers check the [guarantees](guarantees.md). [Contributing](contributing.md) has the commands that run them all.
-
-| Layer | Covers | Command |
-|---|---|---|
-| [Model](#model) | Every interleaving of the protocol, for two members | `model/check.sh` |
-| [Simulation](#simulation) | The production replica under seeded faults | `go test ./internal/testing/simulation` |
-| [Deliberate bugs](#deliberate-bugs) | That the simulation's checkers can fail | `go run ./internal/testing/simulation/mutate` |
-| Recovery | Restores and hash mismatches on simulated time; 3 seeds by default | `go test ./internal/replica/recovery -seeds 300` |
-| [Undoing mistakes](recovery.md) | That a restore at revision R equals a read at R, for random logs; the commands on real processes | `go test ./internal/ops/replay -seeds 100`, `go test ./tests/undo` |
-| [Costly requests](request-cost.md#measuring) | That random costly requests keep each entry within its bounds, in rows and bytes | `go test ./internal/state -run Costly` |
-| Metered apply | That costs, deferrals and refusals depend on the log alone, not on restarts, caches or batches | `go test ./internal/state -run MeteredApply -metered-seeds 1000` |
-| [Fault tests](#fault-tests) | Real processes, sockets, S3 client and API under load | `go test ./tests/faults` |
-| [Comparison with etcd](#comparison-with-etcd) | Equal responses to random requests | `go -C tests/etcd test .` |
-| Comparison with grpc-go | That the gRPC server answers generated HTTP/2 frames, valid and faulty, as grpc-go does | `go test ./internal/api/transport -run AgreesWith` |
-| [Clients](etcd-compatibility.md#tested-clients) | kube-apiserver, Patroni, and libraries in other languages | `scripts/test-clients` |
-| [Stored formats](#stored-formats) | That this build opens what earlier releases wrote | `go test ./tests/compatibility` |
-
 ## Model
 
 `model/check.sh` needs [spin](https://spinroot.com) and a C compiler, and takes a few minutes and 2 GB. It searches these Promela

@@ -1,9 +1,5 @@
 # Overload and slow members
 
-A heavy client is slowed so that the others keep their latency. A member that is offered more than it can do makes calls wait, fairly
-between clients. It refuses a call, with `too many requests` and before any effect, only when the demand does not yield to that delay.
-None of this needs configuration; [limits](limits.md) has what an operator can add. Lease renewals and health checks never wait for admission; only a heavy client's [conversion of JSON](#fair-shares) is paced.
-
 ## Renewals and releases
 
 Calls that keep or release a resource do not depend on the calls that wait for it:

@@ -1,8 +1,5 @@
 # Operations
 
-[configuration.md](configuration.md) lists the flags, [security.md](security.md) covers TLS and users, and
-[storage.md](storage.md) covers the bucket, its permissions and automatic recovery.
-
 ## Deploying
 
 Run `tailrace init --store s3://BUCKET/PREFIX` once, on a bucket that exists, and then `tailrace serve` with the
@@ -15,7 +12,7 @@ Unlinked members still serve, but more slowly, and without their defence against
 
 | Resource | A member needs |
 |---|---|
-| Memory | 8 GiB for full speed with 20 GB of data. A member [fits itself](configuration.md#memory) to a smaller container, such as 512 MiB for 100 MB. |
+| Memory | 8 GiB for full speed with 20 GB of data. A member [fits itself](../../docs/configuration.md#memory) to a smaller container, such as 512 MiB for 100 MB. |
 | Open files | 1.4 for each client connection, plus 400 |
 | Disk | The uncompressed size of the keys, values and history, plus the replaced files that a checkpoint upload retains, plus the [reserve](#shortages) |
 | Store | S3, or a server with strongly consistent reads and lists and atomic `If-None-Match: *` PUTs (`--s3-endpoint`) |
@@ -37,7 +34,7 @@ On SIGTERM a member fails `/readyz`, tells its clients to move, ends their strea
 the calls in flight 5 s to finish. A second signal ends it at once. Restart one member at a time, and wait for `/readyz` before the next. Clients
 that know several endpoints then lose no request, watch event or lease.
 
-[Upgrading](upgrade.md) has the steps for a new release.
+[Upgrading](../../docs/upgrade.md) has the steps for a new release.
 
 ## Copies and duplicates
 
@@ -218,27 +215,12 @@ backend commits have no meaning here, and neither has the alert on a quorum of m
 | `tailrace_log_group_members`, `tailrace_live_members`, `tailrace_peer_sent_bytes_total`, `tailrace_peer_dropped_messages_total` | Peer links |
 | `tailrace_log_is_follower`, `tailrace_log_followers`, `tailrace_log_parent_changes_total`, `tailrace_peer_cross_zone_bytes_total` | [Roles in a large cluster](architecture.md#more-than-seven-members) |
 | `tailrace_checkpoint_position`, `tailrace_checkpoint_damaged`, `tailrace_restores_total` | Checkpoints and restores |
-| `tailrace_feature_version`, `tailrace_max_feature_version` | An unfinished [upgrade](upgrade.md) |
+| `tailrace_feature_version`, `tailrace_max_feature_version` | An unfinished [upgrade](../../docs/upgrade.md) |
 | `tailrace_used_bytes`, `tailrace_quota_bytes`, `tailrace_history_bytes`, `tailrace_alarms` | The quota |
 | `tailrace_disk_used_bytes`, `tailrace_disk_available_bytes`, `tailrace_disk_short` | The local disk |
 | `tailrace_memory_request_bytes`, `tailrace_memory_response_bytes`, `tailrace_client_calls_reset_total`, `tailrace_client_connections_evicted_total` | [Shortages](#shortages) |
 
 Metrics of the state and the log are absent while a member downloads a checkpoint.
-
-### Stages of a request
-
-`tailrace_request_stage_seconds` shows where a gRPC write or default read of the KV service spends its time, for one call in eight.
-The stages add up to the time from reading the request until the response is written to the socket.
-
-| Stage | A write waits | A read waits |
-|---|---|---|
-| `queue` | For admission and the next log position | For admission and the start of the next proof |
-| `gather` | For the other members' batches | |
-| `store` | For the PUT and for earlier positions | For the proof |
-| `catch_up` | | For the entries that the proof requires |
-| `apply` | For its entry to be applied | For those entries to be applied |
-| `respond` | For its response to be built | For the read itself |
-| `flush` | For the write to the socket | The same |
 
 ## Shortages
 
@@ -254,23 +236,3 @@ The stages add up to the time from reading the request until the response is wri
 A disk is short below a reserve of 512 MiB plus an eighth of the database, but at most a quarter of the file system. The
 shortage ends a quarter above that. Meanwhile the data directory has a file `ballast`, which the member deletes to open a
 database on a full disk. A `--history-size` that fits the disks avoids the alarm.
-
-## Start-up errors
-
-| Message | Fix |
-|---|---|
-| `no AWS credentials`, `no AWS region` | Set the AWS variables or a profile. The [development store](development-store.md) accepts any key. |
-| `bucket does not exist` | Create it, or correct `--store`, `--s3-endpoint` or `AWS_REGION` |
-| `bucket is in another region` | Set `AWS_REGION` as the message says |
-| `rejects the request` | The message has the store's reason, such as a disabled KMS key |
-| `access denied` | Grant the permissions in [storage.md](storage.md#iam-permissions) |
-| `store prefix is not initialised` | Correct `--store`, or run `tailrace init` for a new cluster |
-| `import or restore that has not finished` | Wait for it, or run it again [with another prefix](migration.md#after-an-interrupted-import-or-restore) |
-| `data directory belongs to another cluster` | Correct `--store`, or use an empty `--data-dir` |
-| `feature version`, `FeatureVersion must be`, `unknown storage format version` | [Upgrade](upgrade.md) the member: the data is from a newer release |
-| `is not a loopback address` | Configure [TLS](security.md#client-listeners), or pass `--allow-insecure` on a trusted network |
-| `address already in use` | Stop the other process, or choose another port |
-| `so it is not a member's` | `--data-dir` holds other files: choose an empty directory |
-| `the store contradicts itself` | See [when a member stops](#when-a-member-stops) |
-| `lock data directory` | Stop the member that uses it, or choose another `--data-dir` |
-| `waiting for the object store` (repeats; the member keeps trying) | Check `--s3-endpoint` and the network |

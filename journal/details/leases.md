@@ -1,8 +1,5 @@
 # Leases
 
-Grants, renewals and expiries are commands in the log. Every member times every lease on its monotonic clock, and no date has a part in it.
-An expiry has no effect on a lease that was renewed after its proposer decided. [Guarantees](guarantees.md#leases) lists what is promised.
-
 ## When a lease expires
 
 A lease can expire late, but never before its TTL. Its *renewer* is the member process that proposed its last grant or renewal.

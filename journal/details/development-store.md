@@ -12,7 +12,7 @@ tailrace dev -- --checkpoint-interval 1m                # flags after -- go to e
 spread over three zones. Once all members serve, it prints their endpoints, PIDs and data
 directories, and a `tailrace status` command for the cluster.
 Data is kept across restarts; delete the data directory to start a new cluster. It also takes the
-[settings](configuration.md#settings) of a new cluster.
+[settings](../../docs/configuration.md#settings) of a new cluster.
 
 | Flag | Default | Meaning |
 |---|---|---|

@@ -1,54 +1,5 @@
 # Go client
 
-etcd's `clientv3` works unmodified. The package `github.com/nilvane/tailrace/client` adds
-what the etcd API lacks, as dial options:
-
-```go
-etcd, err := clientv3.New(clientv3.Config{
-	Endpoints:   []string{"http://127.0.0.1:2379", "http://127.0.0.1:2380"},
-	DialOptions: client.DialOptions(client.Options{}),
-})
-```
-
-The options also fix gRPC's flow-control windows at 4 MiB, which halves a member's system
-calls per read, and reconnect to an absent member every 2 s.
-
-Do not use it against etcd, which ignores request IDs: a retried write could apply twice.
-
-| Feature | Behaviour |
-|---|---|
-| Safe retries | Each write of the KV, Lease, Lock, Election and Auth services gets a UUIDv7 request ID, so every attempt has the effect and the response of the first. |
-| Failover | A call that times out, or gets `Unavailable` or `too many requests`, is retried with backoff. After a timeout or `Unavailable`, new calls and streams skip that member until it passes a probe, for 1 to 10 s. After 32 failures in a row on any members, as in an outage of the store, attempts wait eight times as long and back off by up to 1 s. If the next member refuses the token, a client with a password logs in and repeats the write under the same request ID. |
-| Hedging | A KV or Lease call, Unlock, Proclaim, Resign or Leader with no answer after 1.5 times the recent median latency, plus 10 ms, goes to a member in another zone too, under the same request ID. The first success or recorded error counts, and a refusal only if both copies were refused. Hedges are at most 5% of the answered calls, plus 20 saved ones, of which 5 are only for calls that are well overdue, unless the first member is silent. Stale reads earn hedges only for stale reads. Hedges pause for 1 s after `too many requests`. |
-| Large responses | While a response arrives, the call's other copies wait, so that they do not share the client's link. They go on once its member fails a probe, or after two thirds of the time that its attempt had left. |
-| Slow members | A member that was late in 2 of its last 8 calls, or in 5 of its last 64, gets only trial calls, down to 1 in 400, until those are prompt. If most members are slow, only one that is late over twice as often as the median member is skipped. |
-| Moving streams | Watches and lease renewals leave a member that is silent, is not ready, or lags by 5 to 10 probe intervals, if another is healthy. When a member with streams misses a probe, all others are probed, and skipped until they answer, so streams leave a silent zone in one move. From about 100 calls a second, the calls show a fault sooner, and 200 ms of silence or lag suffice. A watch stream that meets a fault right after each move waits twice as long each time, so that a large response on a slow link completes. Streams resume with no gap, and `hasleader` watches and renewals end only if no other member answers a default read, for which each has 10 s while it passes probes. `Observe` and `RangeStream` end with `Unavailable`; on a silent member, only once it has also missed a probe of 5 s, because a slow link delays probes. A `RangeStream` without a response ends there after a third of its timeout at the latest. |
-| Idle watches | The client requests progress every 5 s and before it spreads a stream, and hides the responses. A watch resumes there instead of at its last event. See [the exceptions](#idle-watches-and-compaction). |
-| One cluster | If the endpoints report different cluster IDs, calls go to [one of those clusters](#choice-of-the-cluster). |
-| Returning members | Within 10 to 30 s, a member that returns or joins gets its share of the watch streams that were opened without it. A stream stays once it is 3 minutes old, unless its caller requests progress. |
-| Calls that wait | Lock, Campaign, logins, and the other Auth and Maintenance calls have no attempt timeout and no hedge. They move as streams do. After three moves, a Lock or Campaign needs a fault of 0.2 s more to move again, and twice that each further time. With several endpoints, it leaves a proxy when the connection ends, or after a fault of 30 s. See [Locks](locks.md#failover). |
-| Monotonic stale reads | A serializable read waits until its member has applied the highest revision that this client has seen, in any response or watch event. |
-
-| Option | Default | Meaning |
-|---|---|---|
-| `AttemptTimeout` | 1 s | Limit of the first attempt, unless twice the recent latency is higher. It doubles after each timeout, so a large read still completes. If the call has a deadline, the first attempt goes on beside the later ones. Keep it above the usual write latency. |
-| `MaxAttempts` | 8 | Attempts of one call. The context's deadline applies too. |
-| `DisableHedging` | false | Sends each attempt to one member |
-| `Zone` | none | The client's zone, as in the members' `--zone`. Calls and streams prefer its members while those are prompt, so size each zone for its own clients. |
-| `ProbeInterval` | 1 s | A member with streams is probed after this much silence, and has as long to answer. A probe needs no store request. Keep it above the network's round trip. |
-
-A write that ends with `rpctypes.ErrTimeout` or a context error has an unknown outcome. That includes a retry that is refused after an attempt that may have applied.
-`clientv3` would repeat Grant, Revoke and Alarm under a new ID after `Unavailable`, so their timeout has the gRPC code `Unknown` on its connection, also through the proxy. To
-settle an unknown outcome, choose the ID yourself and repeat the call:
-
-```go
-requestID := uuid.Must(uuid.NewV7()).String()
-response, err := etcd.Put(client.WithRequestID(ctx, requestID), "key", "value")
-```
-
-`client.WithMinRevision(ctx, revision)` makes a read wait for a revision that another
-client has seen.
-
 ## Choice of the cluster
 
 Name the cluster with `tailrace init --cluster-name NAME` or `tailrace settings`, and give that name to `Options.ClusterName` and to the
@@ -124,7 +75,7 @@ The [proxy](proxy.md) gives all of this to unmodified clients. To do without it,
 
 | Key | Value |
 |---|---|
-| `tailrace-request-id` | Up to 256 bytes, unique to one write. The same ID with another request, or from another user, is an error. So is a UUIDv7 with one byte on each side, unless those are braces. 32 hexadecimal digits can [read as a UUIDv7](known-issues.md), so give digests a prefix. |
+| `tailrace-request-id` | Up to 256 bytes, unique to one write. The same ID with another request, or from another user, is an error. So is a UUIDv7 with one byte on each side, unless those are braces. 32 hexadecimal digits can [read as a UUIDv7](../../docs/known-issues.md), so give digests a prefix. |
 | `tailrace-min-revision` | A decimal revision. A read waits for it, or fails with `request timed out`. |
 
 ```sh

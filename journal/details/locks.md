@@ -1,8 +1,5 @@
 # Locks, elections and start-up
 
-Every write and every default read takes one round trip to the store, so the number of round trips decides
-how fast these patterns are. The figures are for a store with 20-80 ms a request; see [Measurements](#measurements).
-
 ## Cost
 
 | Operation | Round trips | Measured |

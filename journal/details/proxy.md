@@ -1,20 +1,5 @@
 # Proxy
 
-`tailrace proxy` gives unmodified clients in any language what the [Go client](go-client.md) has: a dead, paused or slow member
-costs them neither a failed call nor a broken watch or keep-alive stream, within the [limits below](#behaviour). Run one on each host of clients. It has no state and needs no access to the bucket.
-
-```sh
-tailrace-proxy --endpoints https://a:2379,https://b:2379,https://c:2379 \
-  --cacert ca.pem --cert proxy.pem --key proxy-key.pem \
-  --listen-client-urls http://127.0.0.1:2379,unix:///run/tailrace.sock --zone eu-west-1a
-etcdctl --endpoints http://127.0.0.1:2379 put key value
-```
-
-With `--cert`, the cluster needs authentication enabled, or the proxy [`--share-certificate`](#credentials).
-`tailrace-proxy` is `tailrace proxy` as an executable of its own, which takes 25 MiB less memory.
-It listens only on loopback and Unix sockets, without TLS. It serves gRPC and, over HTTP/1.1, the JSON gateway, `/version`, `/livez`, and `/readyz` and `/health`,
-which pass while any member is ready. [Configuration](configuration.md#tailrace-proxy) lists the flags.
-
 ## Behaviour
 
 | Subject | Behaviour |
