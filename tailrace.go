@@ -15,6 +15,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/release"
 	"github.com/nilvane/tailrace/internal/member"
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 // Version returns the release, as `tailrace version` and `tailrace status` show it.
@@ -49,7 +50,12 @@ func runMember(ctx context.Context, config Config, onServing func(clientURLs []s
 	}
 	memberConfig := config.buildMemberConfig()
 	memberConfig.OnServing = onServing
-	return member.Run(ctx, memberConfig, store, logger)
+	openTarget := func(ctx context.Context, storeURL string) (objectstore.Backend, error) {
+		target := config.Store
+		target.URL = storeURL
+		return target.open(ctx, logger)
+	}
+	return member.Run(ctx, memberConfig, store, openTarget, logger)
 }
 
 // Member is a member that runs in the background. Its methods are safe for concurrent use.

@@ -132,6 +132,16 @@ expect_violation truncation BUG_LATER_MARKER_PERMITS_CLEARING immutability
 expect_violation truncation BUG_IGNORE_PINS immutability
 expect_violation truncation BUG_DELETE_RETIREMENT_MARKER immutability
 
+expect_no_violation move
+expect_no_violation move -DTWO_TARGETS
+expect_violation move BUG_SKIP_DECISION oneTarget
+expect_violation move BUG_FOLLOW_BEFORE_ACTIVATION agreement
+expect_violation move BUG_KEEP_MEMORY freshRead
+expect_violation move BUG_SKIP_RETIREMENT_CHECK agreement
+expect_violation move BUG_OMIT_RETIREMENT_RECORDS agreement
+expect_violation move BUG_ACCEPT_HIGHER_SEAL agreement
+expect_violation move BUG_DELETE_SEAL freshRead
+
 expect_no_violation prefix
 expect_violation prefix BUG_ONE_DIRECTION samePrefix
 expect_violation prefix BUG_CHALLENGE_IS_MEMBER_RECORD samePrefix

@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
 	root.AddCommand(limitStoreRetries(
-		newStatusCommand(), newVerifyCommand(), newLogCommand(), newHistoryCommand(), newRevertCommand(), newRestoreCommand(), newImportCommand(),
+		newStatusCommand(), newVerifyCommand(), newLogCommand(), newHistoryCommand(), newRevertCommand(), newRestoreCommand(), newImportCommand(), newMoveCommand(),
 	)...)
 	return root
 }

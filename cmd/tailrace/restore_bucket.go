@@ -19,21 +19,13 @@ type bucketSourceFlags struct {
 
 func addBucketSourceFlags(flags *pflag.FlagSet) *bucketSourceFlags {
 	f := &bucketSourceFlags{point: addPointFlags(flags)}
-	options := &f.store.options.S3
-	flags.StringVar(&f.store.url, "from", "", "bucket and prefix of the source cluster or of a copy, as a `URL` like that of --store")
-	flags.StringVar(&options.Endpoint, "from-s3-endpoint", "", "`URL` of the server of --from; \"\" selects AWS (default: --s3-endpoint)")
-	flags.StringVar(&options.Region, "from-region", "", "AWS `region` of --from (default: that of --store)")
-	flags.StringVar(&options.Profile, "from-profile", "", "AWS `profile` with the credentials for --from (default: those for --store)")
-	addCloudSourceFlags(flags, &f.store.options)
+	f.store.addSourceFlags(flags)
 	flags.BoolVar(&f.acceptsGap, "accept-gap", false, "if the log of --from has a gap, restore the last whole revision and lose the later writes")
 	return f
 }
 
 func restoreBucket(ctx context.Context, loader *loader, flags *bucketSourceFlags) error {
-	if !loader.command.Flags().Changed("from-s3-endpoint") {
-		flags.store.options.S3.Endpoint = loader.store.options.S3.Endpoint
-	}
-	inheritCloudEndpoints(loader.command.Flags(), &flags.store.options, loader.store.options)
+	flags.store.inheritEndpoints(loader.command.Flags(), loader.store.options)
 	source, err := flags.store.openSource(ctx)
 	if err != nil {
 		return fmt.Errorf("--from: %w", err)

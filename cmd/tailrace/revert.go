@@ -44,6 +44,9 @@ func newRevertCommand() *cobra.Command {
 		if options.Source, err = store.openSource(ctx); err != nil {
 			return err
 		}
+		if err := options.Source.CheckUnsealed(); err != nil {
+			return err
+		}
 		if options.Target, err = point.buildPoint(options.Source); err != nil {
 			return err
 		}

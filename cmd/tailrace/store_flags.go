@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -29,6 +30,24 @@ func addStoreFlags(command *cobra.Command) *storeFlags {
 	addCloudFlags(command.Flags(), &flags.options)
 	cobra.CheckErr(command.MarkFlagRequired("store"))
 	return flags
+}
+
+// addSourceFlags adds --from and each provider's flags for it.
+func (f *storeFlags) addSourceFlags(flags *pflag.FlagSet) {
+	options := &f.options.S3
+	flags.StringVar(&f.url, "from", "", "bucket and prefix of the source cluster or of a copy, as a `URL` like that of --store")
+	flags.StringVar(&options.Endpoint, "from-s3-endpoint", "", "`URL` of the server of --from; \"\" selects AWS (default: --s3-endpoint)")
+	flags.StringVar(&options.Region, "from-region", "", "AWS `region` of --from (default: that of --store)")
+	flags.StringVar(&options.Profile, "from-profile", "", "AWS `profile` with the credentials for --from (default: those for --store)")
+	addCloudSourceFlags(flags, &f.options)
+}
+
+// inheritEndpoints applies the defaults of addSourceFlags.
+func (f *storeFlags) inheritEndpoints(flags *pflag.FlagSet, target backends.Options) {
+	if !flags.Changed("from-s3-endpoint") {
+		f.options.S3.Endpoint = target.S3.Endpoint
+	}
+	inheritCloudEndpoints(flags, &f.options, target)
 }
 
 func addDurabilityFlag(command *cobra.Command) *cluster.DurabilityPolicy {

@@ -57,6 +57,8 @@ type Identity struct {
 	// IsSeeded is set if the cluster starts from the checkpoint of an import or a restore. Releases up to 0.2 ignore and omit it.
 	// Its first segment then counts as retired without a marker, whose late PUT would truncate the prefix's next cluster.
 	IsSeeded bool `json:"seeded,omitempty"`
+	// Origin is set in the target of a move. Releases up to 0.3 ignore and omit it.
+	Origin Origin `json:"moved_from,omitzero"`
 }
 
 // GetFirstPosition returns the lowest position that can have an entry, or the seed's own.

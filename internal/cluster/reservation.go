@@ -11,7 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
-// ReservationKey is the key of the object that reserves a prefix while an import or a restore uploads its contents.
+// ReservationKey is the key of the object that reserves a prefix while an import, a restore or a move uploads its contents.
 //
 // It is separate from the identity, which a loader thus never overwrites or deletes. An operator may have
 // given the prefix to another cluster by the time that a request of the loader takes effect.
@@ -42,6 +42,9 @@ type reservationObject struct {
 	FormatVersion int         `json:"format_version"`
 	ClusterID     uint64      `json:"cluster_id,string"`
 	IsAwaited     StartPolicy `json:"awaited,omitempty"`
+	// Only a move sets MoveID and SourceURL.
+	MoveID    uint64 `json:"move_id,string,omitempty"`
+	SourceURL string `json:"source,omitempty"`
 }
 
 // Reservation is a loader's claim to a prefix. Load fails until Activate has succeeded.
@@ -52,10 +55,15 @@ type Reservation struct {
 
 // ReservePrefix reserves an empty prefix for cluster clusterID. Of several concurrent calls at most one succeeds.
 func ReservePrefix(ctx context.Context, store objectstore.Backend, clusterID uint64, policy StartPolicy) (Reservation, error) {
+	return createReservation(ctx, store, reservationObject{ClusterID: clusterID, IsAwaited: policy})
+}
+
+func createReservation(ctx context.Context, store objectstore.Backend, object reservationObject) (Reservation, error) {
 	if err := CheckVacant(ctx, store); err != nil {
 		return Reservation{}, err
 	}
-	body, err := json.Marshal(reservationObject{FormatVersion: reservationFormatVersion, ClusterID: clusterID, IsAwaited: policy})
+	object.FormatVersion = reservationFormatVersion
+	body, err := json.Marshal(object)
 	if err != nil {
 		return Reservation{}, err
 	}
@@ -88,6 +96,17 @@ func (r Reservation) CheckOwnership(ctx context.Context) error {
 		return err
 	}
 	return ErrReservationLost
+}
+
+// ConfirmOwnership is CheckOwnership under retry.DoBounded.
+func (r Reservation) ConfirmOwnership(ctx context.Context) error {
+	return retry.DoBounded(ctx, func(ctx context.Context) error {
+		err := r.CheckOwnership(ctx)
+		if errors.Is(err, ErrReservationLost) {
+			return retry.MarkPermanent(err)
+		}
+		return err
+	})
 }
 
 // compareObject takes the result of a GET of ReservationKey.
@@ -131,17 +150,26 @@ func (s activationStore) Create(ctx context.Context, key string, body []byte) er
 	return s.Store.Create(ctx, key, body)
 }
 
-// checkUnreserved returns errIncomplete or ErrAwaitingCutOver if the prefix is reserved.
+// checkUnreserved returns errIncomplete, ErrAwaitingCutOver or ErrAwaitingMove if the prefix is reserved.
 func checkUnreserved(ctx context.Context, store objectstore.Store) error {
-	body, err := retry.GetBounded(ctx, store, ReservationKey)
-	if errors.Is(err, objectstore.ErrNotFound) {
+	switch object, _, err := readReservation(ctx, store); {
+	case errors.Is(err, objectstore.ErrNotFound):
 		return nil
-	} else if err != nil {
+	case err != nil:
 		return err
+	case object.MoveID != 0:
+		return ErrAwaitingMove
+	default:
+		return object.IsAwaited.getError()
 	}
-	var object reservationObject
+}
+
+func readReservation(ctx context.Context, store objectstore.Store) (object reservationObject, body []byte, err error) {
+	if body, err = retry.GetBounded(ctx, store, ReservationKey); err != nil {
+		return object, nil, err
+	}
 	if json.Unmarshal(body, &object) != nil || object.FormatVersion != reservationFormatVersion {
-		return fmt.Errorf("%s: %w: found %d, expected %d", ReservationKey, errUnknownVersion, object.FormatVersion, reservationFormatVersion)
+		return object, nil, fmt.Errorf("%s: %w: found %d, expected %d", ReservationKey, errUnknownVersion, object.FormatVersion, reservationFormatVersion)
 	}
-	return object.IsAwaited.getError()
+	return object, body, nil
 }

@@ -45,6 +45,8 @@ type member struct {
 	listener *api.Listener
 	registry *registry.Registry
 	peers    peerLinks
+	// openStore is nil in a member that stops at a seal.
+	openStore StoreOpener
 	// followLog is runGenerations, except in a log-only member.
 	followLog func(context.Context) error
 	// current is nil between generations.
@@ -58,11 +60,11 @@ type member struct {
 }
 
 // Run serves clients until ctx ends, and then stops gracefully and returns nil.
-func Run(ctx context.Context, config Config, store objectstore.Backend, logger *slog.Logger) error {
+func Run(ctx context.Context, config Config, store objectstore.Backend, openStore StoreOpener, logger *slog.Logger) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	m := &member{config: config, logger: logger, store: store}
+	m := &member{config: config, logger: logger, store: store, openStore: openStore}
 	m.followLog = m.runGenerations
 	if err := m.divideResources(); err != nil {
 		return err
@@ -97,7 +99,8 @@ func (m *member) run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := m.waitForStore(port.traceStoreRoute(ctx)); err != nil {
+	move, err := m.waitForStore(port.traceStoreRoute(ctx))
+	if err != nil {
 		advice := datadir.ReadStop(vfs.Default, m.config.DataDirectory)
 		if advice == nil && errors.Is(err, cluster.ErrNotInitialized) {
 			advice = datadir.DescribeLostPrefix(vfs.Default, m.config.DataDirectory)
@@ -109,7 +112,7 @@ func (m *member) run(ctx context.Context) error {
 	if err := datadir.CheckDirectory(vfs.Default, m.config.DataDirectory); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	return m.runMemberships(ctx, port)
+	return m.runAcrossMoves(ctx, move, port, metrics)
 }
 
 // deriveName returns a name that differs between members on one host and survives a wipe.
@@ -129,31 +132,36 @@ func deriveName(clientURL string) (string, error) {
 }
 
 // waitForStore loads the cluster identity and tests the store. It waits out an
-// outage and a live import, and fails on any error that waiting cannot fix.
-func (m *member) waitForStore(ctx context.Context) error {
+// outage, a live import and a move, and fails on any error that waiting cannot fix.
+// If the log is sealed, it returns the move instead of testing the store, which may now be read-only.
+func (m *member) waitForStore(ctx context.Context) (move cluster.Move, err error) {
 	for isAwaitingCutOver := false; ; {
-		var err error
 		if m.identity, err = cluster.Load(ctx, m.store); err == nil {
+			if move, err = m.findSealedMove(ctx); move.ID != 0 {
+				return move, err
+			}
+		}
+		if err == nil {
 			err = objectstore.CheckClock(m.store)
 		}
 		if err == nil {
 			err = selftest.Run(ctx, m.store)
 		}
 		if err == nil {
-			return m.confirmStoreDate(ctx)
+			return move, m.confirmStoreDate(ctx)
 		}
-		if errors.Is(err, cluster.ErrAwaitingCutOver) {
+		if errors.Is(err, cluster.ErrAwaitingCutOver) || errors.Is(err, cluster.ErrAwaitingMove) {
 			if !isAwaitingCutOver {
 				isAwaitingCutOver = true
-				m.logger.Info("waiting for the cut-over of `tailrace import --follow`", "store", m.store.Location().String())
+				m.logger.Info("waiting for the cut-over of `tailrace import --follow` or `tailrace move`", "store", m.store.Location().String())
 			}
 			if err := (scheduler.System{}).Sleep(ctx, cutOverPollInterval); err != nil {
-				return err
+				return move, err
 			}
 			continue
 		}
 		if !errors.Is(err, objectstore.ErrUnavailable) || ctx.Err() != nil {
-			return fmt.Errorf("%s: %w", m.store.Location(), err)
+			return move, fmt.Errorf("%s: %w", m.store.Location(), err)
 		}
 		m.logger.Warn("waiting for the object store (check --s3-endpoint and the network)", "store", m.store.Location().String(), "error", err)
 	}

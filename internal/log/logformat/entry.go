@@ -129,7 +129,7 @@ func hasDamagedVersion(object []byte) bool {
 }
 
 // DecodeEntry parses and verifies the object found at position. The payloads
-// of the result alias object.
+// of the result alias object. The error for a seal is a *SealedError.
 func DecodeEntry(object []byte, clusterID, position uint64) (Entry, error) {
 	if len(object) < entryPrefixBytes+crc32.Size || !bytes.HasPrefix(object, []byte(entryMagic)) {
 		return Entry{}, errors.New("object is not a log entry")
@@ -138,6 +138,9 @@ func DecodeEntry(object []byte, clusterID, position uint64) (Entry, error) {
 	if version != plainFormatVersion && version != linkedFormatVersion {
 		if hasDamagedVersion(object) {
 			return Entry{}, fmt.Errorf("entry has format version %d, which its checksum contradicts", version)
+		}
+		if version == sealFormatVersion {
+			return Entry{}, describeSeal(object, clusterID, position)
 		}
 		return Entry{}, fmt.Errorf("%w: entry has format version %d, and this release reads only versions %d and %d", ErrUnknownFormat, version, plainFormatVersion, linkedFormatVersion)
 	}

@@ -27,6 +27,8 @@ const (
 	KindStray
 	// KindEntry is an intact entry of this cluster.
 	KindEntry
+	// KindSeal is an intact seal of this cluster. Its Cause is a *logformat.SealedError.
+	KindSeal
 )
 
 // Object is the content of one position.
@@ -66,7 +68,9 @@ func (s *Store) classifyObject(ctx context.Context, position uint64, body []byte
 	case len(body) == 0:
 		object.Kind = KindTombstone
 	case object.Cause != nil:
-		object.Kind = KindUndecodable
+		if object.Kind = KindUndecodable; errors.As(object.Cause, new(*logformat.SealedError)) {
+			object.Kind = KindSeal
+		}
 	case object.Entry.IsStray():
 		// The entries of a cluster that has replaced this one look like strays too.
 		if err := s.CheckIdentity(ctx); err != nil {

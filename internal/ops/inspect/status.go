@@ -33,6 +33,7 @@ type Status struct {
 	MissingLinks []MissingLink `json:"missing_links,omitempty"`
 	// Upgrade is nil unless a member has a newer feature version than the cluster.
 	Upgrade *PendingUpgrade `json:"pending_upgrade,omitempty"`
+	Move    *MoveStatus     `json:"move,omitempty"`
 	// ServingByZone counts the serving members of each zone.
 	ServingByZone map[string]int `json:"serving_by_zone"`
 }
@@ -97,7 +98,7 @@ func (b *Bucket) ReadStatus(ctx context.Context, prices Prices) (Status, error) 
 func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Status, err error) {
 	status = Status{
 		ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Time: b.Store.Clock.EstimateTime(),
-		Members: []MemberStatus{}, ServingByZone: map[string]int{},
+		Members: []MemberStatus{}, ServingByZone: map[string]int{}, Move: b.describeMove(),
 	}
 	var records []registry.Record
 	var objects []logstore.ObjectInfo

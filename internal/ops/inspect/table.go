@@ -35,6 +35,9 @@ func (s Status) WriteTable(output io.Writer) error {
 	for _, stop := range s.Stops {
 		fmt.Fprintf(table, "\nStop\t%s", commandline.EscapeText(stop.String()))
 	}
+	if s.Move != nil {
+		fmt.Fprintf(table, "\nMove\t%s", s.Move)
+	}
 	writeMissingLinks(table, s.MissingLinks)
 	writePendingUpgrade(table, s.Upgrade)
 	for _, m := range s.Members {

@@ -45,6 +45,8 @@ type Verification struct {
 	UnreadEntryCount uint64 `json:"unread_entries,omitzero"`
 	// UnreadCheckpointCount retained checkpoints were only listed too.
 	UnreadCheckpointCount int `json:"unread_checkpoints,omitzero"`
+	// Move is nil unless the cluster has moved away, or is about to.
+	Move *MoveStatus `json:"move,omitempty"`
 }
 
 // verifier is one attempt to verify a bucket.
@@ -66,7 +68,7 @@ func (b *Bucket) Verify(ctx context.Context, directory string) (Verification, er
 	verification, err := repeatWhileCollected(func() (Verification, error) {
 		v := &verifier{
 			Bucket: b, directory: filepath.Join(directory, "state"), cacheDirectory: filepath.Join(directory, "files"),
-			Verification: Verification{ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Problems: []Problem{}}, intactFiles: fileSet{},
+			Verification: Verification{ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Problems: []Problem{}, Move: b.describeMove()}, intactFiles: fileSet{},
 		}
 		err := v.run(ctx)
 		if v.machine != nil {
@@ -322,6 +324,9 @@ func (v Verification) WriteText(output io.Writer) error {
 		text.WriteString("No revision can be restored from the bucket\n")
 	} else {
 		fmt.Fprintf(&text, "The data is whole up to revision %d (log position %d)\n", v.Revision, v.Position)
+	}
+	if v.Move != nil {
+		fmt.Fprintf(&text, "Move: %s\n", v.Move)
 	}
 	_, err := io.WriteString(output, text.String())
 	return err

@@ -34,9 +34,13 @@ type Source struct {
 	LogStore   *logstore.Store
 	Identity   cluster.Identity
 	Repository *checkpoint.Repository
+	// Move is the zero value unless the cluster has moved away, or is about to.
+	Move cluster.Move
+	// SealPosition, unless it is 0, ends the log. No method shows an object at or above it.
+	SealPosition uint64
 }
 
-// OpenSource reads the cluster's identity.
+// OpenSource reads the cluster's identity, and finds the seal if the log has one.
 func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.Clock, logger *slog.Logger) (*Source, error) {
 	identity, err := cluster.Load(ctx, store)
 	if err == nil {
@@ -46,10 +50,11 @@ func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.
 		return nil, err
 	}
 	bucket := retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: clock, Logger: logger, Timeout: requestTimeout}
-	return &Source{
+	source := &Source{
 		Identity: identity, Repository: checkpoint.NewRepository(scheduler.System{}, store, clock, identity.ClusterID, logger),
 		Store: bucket, LogStore: logstore.New(bucket, identity),
-	}, nil
+	}
+	return source, source.findSeal(ctx)
 }
 
 // getFinalStore returns Store for a read whose failure ends a replay.
@@ -71,7 +76,7 @@ func (s *Source) IsRetired(ctx context.Context, position uint64) (bool, error) {
 
 // ScanLog visits the log's objects from position first on, in order, until visit returns false.
 func (s *Source) ScanLog(ctx context.Context, first uint64, visit func(logstore.ObjectInfo) bool) error {
-	return s.getFinalLogStore().ScanPositions(ctx, first, logstore.MaxPosition, visit)
+	return s.getFinalLogStore().ScanPositions(ctx, first, s.getLastPosition(), visit)
 }
 
 // FindFirstPosition returns the lowest position that is not retired.

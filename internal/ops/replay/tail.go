@@ -46,7 +46,7 @@ func (s *Source) waitUntilOccupied(ctx context.Context, position uint64) (bool, 
 }
 
 // CheckStopReports returns a *GapError if a member has reported that the bucket lacks or has
-// replaced an entry that s, the state at point, should include. Such a bucket can look whole.
+// replaced an entry that s, the state at point, should include. Such a bucket can look whole, as can one that ends at a seal.
 func (s *State) CheckStopReports(ctx context.Context, point Point) error {
 	reports, err := audit.ReadStopReports(ctx, s.source.Store, s.source.Identity.ClusterID)
 	for _, report := range reports {
@@ -54,5 +54,8 @@ func (s *State) CheckStopReports(ctx context.Context, point Point) error {
 			return &GapError{ReportKey: report.Key, Description: report.Describe(), Revision: s.Revision(), Time: s.GetTime()}
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.checkSeal(point)
 }

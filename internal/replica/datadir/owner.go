@@ -18,6 +18,8 @@ type ownerRecord struct {
 	FormatVersion   int              `json:"format_version"`
 	ClusterID       uint64           `json:"cluster_id,string"`
 	InitialSettings command.Settings `json:"initial_settings,omitzero"`
+	// MovedToURL is the cluster's prefix, if that is the target of a move.
+	MovedToURL string `json:"moved_to,omitempty"`
 }
 
 // loadOwner returns the zero value if the directory has no record, as one of release 0.1.
@@ -57,7 +59,7 @@ func (d *Directory) HasOwner() bool { return d.Contains(ownerName) }
 
 // SaveOwner records that the directory belongs to the cluster of identity.
 func (d *Directory) SaveOwner(identity cluster.Identity) error {
-	owner := ownerRecord{ownerFormatVersion, identity.ClusterID, identity.InitialSettings}
+	owner := ownerRecord{ownerFormatVersion, identity.ClusterID, identity.InitialSettings, identity.Origin.TargetURL}
 	if stored, err := d.loadOwner(); err != nil || stored == owner {
 		return err
 	}

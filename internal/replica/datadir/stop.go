@@ -133,5 +133,9 @@ func DescribeLostPrefix(fs vfs.FS, path string) error {
 	if position == 0 {
 		return nil
 	}
+	// A rebuild would fork a cluster whose old prefix was deleted after a move.
+	if owner, _ := (&Directory{fs: fs, path: path}).loadOwner(); owner.MovedToURL != "" {
+		return fmt.Errorf("the data directory's cluster has moved to %q (use that as --store). Only if that prefix is lost, %s", owner.MovedToURL, formatRebuildAdvice(path, position))
+	}
 	return fmt.Errorf("the data directory holds a cluster's data. If its prefix is lost, %s", formatRebuildAdvice(path, position))
 }

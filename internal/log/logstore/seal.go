@@ -1,0 +1,74 @@
+package logstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+func newSeal(move cluster.Move, position uint64) logformat.Seal {
+	return logformat.Seal{ClusterID: move.ClusterID, Position: position, MoveID: move.ID, TargetURL: move.TargetURL}
+}
+
+// IsSealOf reports whether the object is a seal that move has written.
+func (o Object) IsSealOf(move cluster.Move) bool {
+	sealed, isSeal := errors.AsType[*logformat.SealedError](o.Cause)
+	return isSeal && sealed.Seal == newSeal(move, sealed.Seal.Position)
+}
+
+// CreateSeal claims position with a seal of move, and returns the object that then occupies it.
+func (s *Store) CreateSeal(ctx context.Context, move cluster.Move, position uint64) (Object, error) {
+	body := logformat.EncodeSeal(newSeal(move, position))
+	switch isCreated, err := s.getGuardedBucket(s.bucket.Timeout).CreateIfVacant(ctx, logformat.FormatKey(position), body); {
+	case err != nil:
+		return Object{}, err
+	case isCreated:
+		return s.classifyObject(ctx, position, body, nil)
+	}
+	return s.ReadEntry(ctx, position)
+}
+
+// FindSeal returns the position of the lowest seal of move, or 0. While a lower position is vacant, that may yet take a seal too.
+func (s *Store) FindSeal(ctx context.Context, move cluster.Move) (uint64, error) {
+	var lastObjects []ObjectInfo
+	if err := s.ScanPositions(ctx, move.MinSealPosition, MaxPosition, func(object ObjectInfo) bool {
+		lastObjects = append(lastObjects[max(len(lastObjects)+1-logformat.ClaimWindow, 0):], object)
+		return true
+	}); err != nil {
+		return 0, err
+	}
+	sealSize := int64(len(logformat.EncodeSeal(newSeal(move, 0))))
+	for _, listed := range lastObjects {
+		if listed.Size != sealSize {
+			continue
+		}
+		if object, err := s.ReadEntry(ctx, listed.Position); err != nil {
+			return 0, err
+		} else if !object.IsSealOf(move) {
+			continue
+		}
+		// A late PUT can leave a seal at a position that was truncated.
+		if isRetired, err := s.IsRetired(ctx, listed.Position); err != nil || !isRetired {
+			return listed.Position, err
+		}
+	}
+	return 0, nil
+}
+
+// CreateCopy stores body, the decided object of position in the source of a move, in this log, which is the move's target.
+func (s *Store) CreateCopy(ctx context.Context, position uint64, body []byte) error {
+	key := logformat.FormatKey(position)
+	if isCreated, err := s.bucket.CreateIfVacant(ctx, key, body); err != nil || isCreated {
+		return err
+	}
+	stored, err := s.bucket.ReadObject(ctx, key)
+	if err == nil && !bytes.Equal(stored, body) {
+		return fmt.Errorf("%s of the target differs from that of the source: %w", key, objectstore.ErrExists)
+	}
+	return err
+}

@@ -1,0 +1,147 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
+	"github.com/nilvane/tailrace/internal/objectstore/selftest"
+)
+
+const (
+	// The polls for an activation slow down to cutOverPollInterval after activationWarningInterval.
+	activationPollInterval    = 20 * time.Millisecond
+	activationWarningInterval = 10 * time.Second
+)
+
+// StoreOpener opens the target of a move with the member's own endpoints and credentials.
+type StoreOpener func(ctx context.Context, storeURL string) (objectstore.Backend, error)
+
+// runAcrossMoves runs the member on m.store, and on the target of each seal that it finds. move is the zero value unless m.store is sealed.
+//
+// Only the client ports and the data directory outlive a prefix. The log, the peer links and the registry may
+// know of entries and vacancies above the seal, which in the target would cause divergence and stale reads.
+func (m *member) runAcrossMoves(ctx context.Context, move cluster.Move, port *peerPort, metrics prometheus.Registerer) error {
+	defer func() { m.store.CloseConnections() }()
+	for {
+		if move.ID == 0 {
+			err := m.runMemberships(ctx, port)
+			sealed, isSealed := errors.AsType[*logformat.SealedError](err)
+			if !isSealed {
+				return err
+			}
+			move = cluster.Move{ID: sealed.Seal.MoveID, ClusterID: sealed.Seal.ClusterID, TargetURL: sealed.Seal.TargetURL}
+		}
+		if err := m.followMove(ctx, move, port, metrics); err != nil {
+			return fmt.Errorf("the cluster has moved from %s to %q, and this member cannot follow it "+
+				"(restart it with that --store, and with the endpoint and credentials for it): %w", m.store.Location(), move.TargetURL, err)
+		}
+		var err error
+		if move, err = m.findSealedMove(ctx); err != nil {
+			return fmt.Errorf("%s: %w", m.store.Location(), err)
+		}
+	}
+}
+
+func (m *member) newLogStore() *logstore.Store {
+	return logstore.New(retry.Store{Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, Logger: m.logger, Timeout: recordReadTimeout}, m.identity)
+}
+
+// findSealedMove returns the move that has sealed m.store, or the zero value. It precedes any use
+// of the data directory, which may be ahead of a sealed log, and would take that for a loss of entries.
+func (m *member) findSealedMove(ctx context.Context) (cluster.Move, error) {
+	move, err := cluster.LoadMove(ctx, m.store)
+	for errors.Is(err, objectstore.ErrUnavailable) && ctx.Err() == nil {
+		m.logger.Warn("waiting for the object store", "store", m.store.Location().String(), "error", err)
+		move, err = cluster.LoadMove(ctx, m.store)
+	}
+	if err != nil || move.ClusterID != m.identity.ClusterID {
+		return cluster.Move{}, err
+	}
+	if position, err := m.newLogStore().FindSeal(ctx, move); err != nil || position == 0 {
+		return cluster.Move{}, err
+	}
+	return move, nil
+}
+
+// followMove replaces m.store and m.identity with those of the move's target.
+func (m *member) followMove(ctx context.Context, move cluster.Move, port *peerPort, metrics prometheus.Registerer) error {
+	m.logger.Info("the log is sealed; following the cluster", "target", move.TargetURL)
+	if m.openStore == nil {
+		return errors.New("it has no StoreOpener")
+	}
+	target, err := m.openStore(ctx, move.TargetURL)
+	if err != nil {
+		return err
+	}
+	identity, err := m.waitForTarget(ctx, move, target, port)
+	if err != nil {
+		target.CloseConnections()
+		return err
+	}
+	metrics.Unregister(m.store.Collector())
+	m.store.CloseConnections()
+	m.store, m.identity, m.requestRates = target, identity, requestRates{}
+	m.logger.Warn("the cluster has moved; change --store before the old prefix is deleted", "store", move.TargetURL, "seal_position", identity.Origin.SealPosition)
+	if err := metrics.Register(target.Collector()); err != nil {
+		return err
+	}
+	return m.confirmStoreDate(ctx)
+}
+
+// waitForTarget returns the identity of target once that is activated and tested. It waits out an outage
+// only after target has proved to be the move's, because the member's settings may never reach it.
+func (m *member) waitForTarget(ctx context.Context, move cluster.Move, target objectstore.Backend, port *peerPort) (cluster.Identity, error) {
+	identity, loadErr := cluster.LoadMoveTarget(port.traceStoreRoute(ctx), target, move)
+	if loadErr != nil && !errors.Is(loadErr, cluster.ErrAwaitingMove) {
+		return cluster.Identity{}, loadErr
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		for {
+			if err := selftest.Run(ctx, target); !errors.Is(err, objectstore.ErrUnavailable) || ctx.Err() != nil {
+				return errors.Join(err, objectstore.CheckClock(target))
+			}
+		}
+	})
+	group.Go(func() (err error) {
+		if loadErr != nil {
+			if identity, err = m.waitForActivation(ctx, move, target); err != nil {
+				return err
+			}
+		}
+		object, err := m.newLogStore().ReadEntry(ctx, identity.Origin.SealPosition)
+		if err == nil && !object.IsSealOf(move) {
+			return fmt.Errorf("the target's %s names %s of the source, which is not the move's seal", cluster.IdentityKey, logformat.FormatName(identity.Origin.SealPosition))
+		}
+		return err
+	})
+	err := group.Wait()
+	return identity, err
+}
+
+func (m *member) waitForActivation(ctx context.Context, move cluster.Move, target objectstore.Store) (cluster.Identity, error) {
+	for interval, warnedAt := activationPollInterval, time.Now(); ; {
+		identity, err := cluster.LoadMoveTarget(ctx, target, move)
+		if !errors.Is(err, cluster.ErrAwaitingMove) && !errors.Is(err, objectstore.ErrUnavailable) {
+			return identity, err
+		}
+		if time.Since(warnedAt) >= activationWarningInterval {
+			interval, warnedAt = cutOverPollInterval, time.Now()
+			m.logger.Error("the cluster serves nothing until its move has finished", "target", move.TargetURL, "error", err)
+		}
+		if err := (scheduler.System{}).Sleep(ctx, interval); err != nil {
+			return cluster.Identity{}, err
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package move
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/nilvane/tailrace/internal/ops/inspect"
+)
+
+// followingFeatureVersion is the newest feature version of the first release whose members follow a seal.
+const followingFeatureVersion = 5
+
+// WritePreview prints what the move will copy, and what the members will do.
+func (p *Plan) WritePreview(ctx context.Context, output io.Writer) error {
+	status, err := (&inspect.Bucket{Source: p.Source}).ReadStatus(ctx, inspect.Prices{})
+	if err != nil {
+		return err
+	}
+	records, err := p.Source.ReadRecords(ctx)
+	if err != nil {
+		return err
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "Cluster %s can move from %s to %s, which has passed its tests.\n", status.ClusterID, p.config.Source.Location(), p.config.Target.Location())
+	fmt.Fprintf(&text, "The move copies about %s: %d checkpoints and %d log entries.\n",
+		humanize.IBytes(uint64(status.Recovery.Bytes)), len(status.Checkpoints)+status.Recovery.RetainedCheckpoints, status.Log.EntryCount)
+	text.WriteString("It then seals the source, which cannot be undone. A member that cannot reach the target with its own endpoint and credentials stops.\n")
+	for _, record := range records {
+		if record.IsLive(status.Time) && !record.HasFeatureVersion(followingFeatureVersion) {
+			fmt.Fprintf(&text, "Member %q will stop, because release %q cannot follow a move.\n", record.Name, record.Version)
+		}
+	}
+	_, err = io.WriteString(output, text.String())
+	return err
+}

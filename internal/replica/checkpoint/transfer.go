@@ -1,0 +1,265 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const transferConcurrency = 64
+
+// Transfer copies the checkpoints of a running cluster to the target of a move. One task calls its methods.
+//
+// The target gets a manifest only after all its chunks were read back there, and lists a checkpoint only after that.
+// Every request is harmless if it takes effect after members have begun to use the target. They delete the surplus chunks.
+type Transfer struct {
+	source, target *Repository
+	onCopied       func(byteCount int)
+	// isIntact has the result for each checkpoint whose manifest was found. A damaged one is not read again.
+	isIntact map[uint64]bool
+	// listedID is the newest checkpoint that the source has listed. Only later ones can be in progress.
+	listedID uint64
+	// unverifiedKeys were in the target at the start, and may lack a manifest.
+	unverifiedKeys map[string]bool
+
+	mutex sync.Mutex
+	// checksums has the XXH64 of each chunk that was read from the target.
+	checksums map[string]uint64
+}
+
+// StartTransfer finds what an earlier transfer has left in target. Writes may be waiting, so it reads no chunk,
+// and once target lists a checkpoint, its time does not depend on the size of the data. onCopied is called concurrently, for each chunk.
+func StartTransfer(ctx context.Context, source, target *Repository, onCopied func(byteCount int)) (*Transfer, error) {
+	t := &Transfer{source: source, target: target, onCopied: onCopied, isIntact: map[uint64]bool{}, unverifiedKeys: map[string]bool{}, checksums: map[string]uint64{}}
+	sourceIDs, err := source.ListVerified(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t.listedID = getNewestID(sourceIDs)
+	inTarget, err := target.listAllIDs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range inTarget.retained {
+		t.isIntact[id] = true
+	}
+	copiedIDs, afterKey := inTarget.verified, ""
+	if len(copiedIDs) > 0 {
+		afterKey = formatDataPrefix(copiedIDs[0] + 1)
+	}
+	if err := target.store.Scan(ctx, dataPrefix, afterKey, func(object objectstore.ObjectInfo) bool {
+		if id, _ := parseOwnerID(object.Key, dataPrefix); object.Key == formatManifestKey(id) {
+			copiedIDs = append(copiedIDs, id)
+		}
+		t.unverifiedKeys[object.Key] = true
+		return true
+	}); err != nil {
+		return nil, err
+	}
+	for _, id := range copiedIDs {
+		if err := t.loadCopiedManifest(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+// getNewestID returns 0 if ids, which are in descending order, is empty.
+func getNewestID(ids []uint64) uint64 {
+	if len(ids) == 0 {
+		return 0
+	}
+	return ids[0]
+}
+
+// loadCopiedManifest records the chunks of checkpoint id, which an earlier transfer has read back.
+func (t *Transfer) loadCopiedManifest(ctx context.Context, id uint64) error {
+	manifest, err := t.target.readFirstManifest(ctx, id, formatManifestKey(id))
+	if errors.Is(err, ErrDamaged) {
+		return nil // It is copied again.
+	}
+	for _, file := range manifest.Files {
+		for index, checksum := range file.Checksums {
+			t.recordChecksum(file.formatChunkKey(index), checksum)
+		}
+	}
+	t.isIntact[id] = err == nil
+	return err
+}
+
+// listedIDs are the checkpoints that a bucket lists, newest first.
+type listedIDs struct{ verified, retained []uint64 }
+
+// listAllIDs omits no checkpoint that becomes retained meanwhile, because its new key precedes the deletion of the old one.
+func (r *Repository) listAllIDs(ctx context.Context) (ids listedIDs, err error) {
+	if ids.verified, err = r.ListVerified(ctx); err == nil {
+		ids.retained, err = r.ListRetained(ctx)
+	}
+	return ids, err
+}
+
+// listOwnerIDs returns the checkpoints above afterID that have any object, with one request for each.
+func (r *Repository) listOwnerIDs(ctx context.Context, afterID uint64) (ids []uint64, err error) {
+	for {
+		objects, err := r.store.ListAfter(ctx, dataPrefix, formatDataPrefix(afterID)+"~", 1)
+		if err != nil || len(objects) == 0 {
+			return ids, err
+		}
+		id, isValid := parseOwnerID(objects[0].Key, dataPrefix)
+		if !isValid || id <= afterID {
+			return ids, nil
+		}
+		ids, afterID = append(ids, id), id
+	}
+}
+
+// CopyCheckpoints copies each checkpoint that has a manifest, since the log may verify one that is not listed yet.
+// Its time depends only on what the source has gained since the previous call. isRestorable is false
+// if the source listed verified checkpoints, and all of them were damaged or dropped.
+func (t *Transfer) CopyCheckpoints(ctx context.Context) (isRestorable bool, err error) {
+	var inSource, inTarget listedIDs
+	var laterIDs []uint64
+	group, groupContext := scheduler.NewGroup(ctx, t.source.store.Scheduler)
+	group.Go(func() (err error) { inSource, err = t.source.listAllIDs(groupContext); return err })
+	group.Go(func() (err error) { inTarget, err = t.target.listAllIDs(groupContext); return err })
+	group.Go(func() (err error) { laterIDs, err = t.source.listOwnerIDs(groupContext, t.listedID); return err })
+	if err := group.Wait(); err != nil {
+		return false, err
+	}
+	for _, id := range slices.Concat(inSource.verified, inSource.retained, laterIDs) {
+		if err := t.copyCheckpoint(ctx, id); err != nil {
+			return false, fmt.Errorf("copy checkpoint %d: %w", id, err)
+		}
+	}
+	t.listedID = max(t.listedID, getNewestID(inSource.verified))
+	isRestorable = len(inSource.verified) == 0 || slices.ContainsFunc(inSource.verified, func(id uint64) bool { return t.isIntact[id] })
+	if err := t.updateListing(ctx, FormatRetainedKey, inTarget.retained, inSource.retained, inSource.verified); err != nil {
+		return false, err
+	}
+	return isRestorable, t.updateListing(ctx, FormatVerifiedKey, inTarget.verified, inSource.verified, nil)
+}
+
+// updateListing makes the target list sourceIDs. It unlists only checkpoints that the source is
+// known to have dropped, which excludes keptIDs, because members may already use the target.
+func (t *Transfer) updateListing(ctx context.Context, formatKey func(uint64) string, targetIDs, sourceIDs, keptIDs []uint64) error {
+	for _, id := range sourceIDs {
+		if t.isIntact[id] && !slices.Contains(targetIDs, id) {
+			object, err := t.target.store.ReadObject(ctx, formatManifestKey(id))
+			if err == nil {
+				err = t.target.store.Put(ctx, formatKey(id), object)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	var droppedKeys []string
+	for _, id := range targetIDs {
+		if id <= t.listedID && !slices.Contains(sourceIDs, id) && !slices.Contains(keptIDs, id) {
+			droppedKeys = append(droppedKeys, formatKey(id))
+		}
+	}
+	return t.target.store.Delete(ctx, droppedKeys...)
+}
+
+func (t *Transfer) copyCheckpoint(ctx context.Context, id uint64) error {
+	if _, isKnown := t.isIntact[id]; isKnown {
+		return nil
+	}
+	manifest, err := t.source.ReadRetainedManifest(ctx, id)
+	if errors.Is(err, ErrDamaged) {
+		return nil // The upload has not finished, or the checkpoint was dropped.
+	} else if err != nil {
+		return err
+	}
+	type chunkReference struct{ fileIndex, chunkIndex int }
+	var missing []chunkReference
+	for fileIndex, file := range manifest.Files {
+		for chunkIndex, expected := range file.Checksums {
+			if actual, isCopied := t.checksums[file.formatChunkKey(chunkIndex)]; !isCopied || actual != expected {
+				missing = append(missing, chunkReference{fileIndex, chunkIndex})
+			}
+		}
+	}
+	err = scheduler.ForEach(ctx, t.source.store.Scheduler, len(missing), transferConcurrency, func(ctx context.Context, index int) error {
+		return t.copyChunk(ctx, manifest.Files[missing[index].fileIndex], missing[index].chunkIndex)
+	})
+	if errors.Is(err, ErrDamaged) {
+		t.source.store.Logger.Info("skipping a checkpoint that was dropped meanwhile, or is damaged", "checkpoint_id", id, "reason", err)
+		t.isIntact[id] = false
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := t.target.writeManifest(ctx, t.target.putObject, formatManifestKey(id), manifest); err != nil {
+		return err
+	}
+	t.isIntact[id] = true
+	return nil
+}
+
+// copyChunk returns ErrDamaged only for the source's chunk.
+func (t *Transfer) copyChunk(ctx context.Context, file File, index int) error {
+	key := file.formatChunkKey(index)
+	readBack := func() error {
+		return t.target.readChunk(ctx, file, index, func([]byte) error { t.recordChecksum(key, file.Checksums[index]); return nil })
+	}
+	if t.unverifiedKeys[key] && readBack() == nil {
+		return nil
+	}
+	if err := t.source.readChunk(ctx, file, index, func(chunk []byte) error {
+		defer t.onCopied(len(chunk))
+		return t.target.store.Put(ctx, key, chunk)
+	}); err != nil {
+		return err
+	}
+	err := readBack()
+	if errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("the target does not return %s as it was written", key)
+	}
+	return err
+}
+
+func (t *Transfer) recordChecksum(key string, checksum uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.checksums[key] = checksum
+}
+
+// CopyPendingChunks copies the chunks of unfinished uploads, so that little remains if one finishes just before the seal.
+// It omits their progress, so an upload that the move interrupts starts over.
+func (t *Transfer) CopyPendingChunks(ctx context.Context) error {
+	var keys []string
+	if err := t.source.store.Scan(ctx, dataPrefix, formatDataPrefix(t.listedID+1), func(object objectstore.ObjectInfo) bool {
+		if _, isCopied := t.checksums[object.Key]; !isCopied && !strings.HasSuffix(object.Key, ".json") {
+			keys = append(keys, object.Key)
+		}
+		return true
+	}); err != nil {
+		return err
+	}
+	return scheduler.ForEach(ctx, t.source.store.Scheduler, len(keys), transferConcurrency, func(ctx context.Context, index int) error {
+		chunk, err := t.source.store.ReadObject(ctx, keys[index])
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return nil // The upload was cancelled.
+		} else if err != nil {
+			return err
+		}
+		if _, err := t.target.store.CreateIfVacant(ctx, keys[index], chunk); err != nil {
+			return err
+		}
+		t.onCopied(len(chunk))
+		if chunk, err = t.target.store.ReadObject(ctx, keys[index]); err == nil {
+			t.recordChecksum(keys[index], xxhash.Sum64(chunk))
+		}
+		return err
+	})
+}
