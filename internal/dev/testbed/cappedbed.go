@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -38,6 +39,8 @@ type cappedBed struct {
 	fleet           *fleet
 	// sustainedRate is the result of the trigger ramp, in bytes per second.
 	sustainedRate float64
+	// processorCount is the GOMAXPROCS of each member, or 0 for 2.
+	processorCount int
 }
 
 func runCommandLines(ctx context.Context, lines ...string) error {
@@ -103,7 +106,7 @@ func (b *cappedBed) capLinks(ctx context.Context, mbps float64) error {
 
 func (b *cappedBed) startStore(ctx context.Context) (err error) {
 	b.servers = map[string]*devcluster.Process{}
-	b.store, err = b.startServer(ctx, "store", storeEndpoint+"/_control/stats", "env", "GOMAXPROCS=4",
+	b.store, err = b.startServer(ctx, "store", storeEndpoint+"/_control/stats", "env", fmt.Sprint("GOMAXPROCS=", 2*cmp.Or(b.processorCount, 2)),
 		b.tool, "store", "--data-dir", filepath.Join(b.getStoreDirectory(), "objects"), "--listen", formatAddress(outerHost, storePort), "--allow-insecure")
 	if err != nil {
 		return err
@@ -143,7 +146,7 @@ func (b *cappedBed) startMembers(ctx context.Context) error {
 		name := devcluster.FormatMemberName(index)
 		// With the default period, a new member would expire no lease within a run. Older releases ignore the variable.
 		process, err := b.startProcess(name, "", slices.Concat(strings.Fields(prefix), []string{
-			"env", "GOMAXPROCS=2", "TAILRACE_LEASE_RECONNECT_PERIOD=20s", b.executable, "serve", "--store", devcluster.StoreURL, "--s3-endpoint", storeEndpoint,
+			"env", fmt.Sprint("GOMAXPROCS=", cmp.Or(b.processorCount, 2)), "TAILRACE_LEASE_RECONNECT_PERIOD=20s", b.executable, "serve", "--store", devcluster.StoreURL, "--s3-endpoint", storeEndpoint,
 			"--data-dir", filepath.Join(b.getStoreDirectory(), name), "--name", name, "--zone", devcluster.FormatZone(index), "--allow-insecure", "--memory-mib", "1024",
 			"--listen-client-urls", b.formatClientURL(index), "--listen-peer-urls", "https://" + formatAddress(formatMemberHost(cappedSubnet, index), peerPort),
 		}, strings.Fields(b.memberFlags))...)

@@ -114,20 +114,27 @@ func (b *bed) startLoad(ctx context.Context, name string, scale float64, warmUp,
 	if err != nil {
 		return generator, start, err
 	}
+	if start, err = b.waitForMeasurementStart(ctx, generator); err != nil {
+		return generator, start, err
+	}
+	return generator, start, b.setLogOnlyScale(ctx, scale)
+}
+
+// waitForMeasurementStart returns the end of the generator's warm-up, once it has announced that.
+func (b *bed) waitForMeasurementStart(ctx context.Context, generator benchRun) (time.Time, error) {
 	var match [][]byte
-	err = b.waitUntil(ctx, name+" starts its load", drainTimeout, func() bool {
-		output, _ := os.ReadFile(b.getLogPath(name)) // After an error, the next poll reads it again.
+	err := b.waitUntil(ctx, generator.name+" starts its load", drainTimeout, func() bool {
+		output, _ := os.ReadFile(b.getLogPath(generator.name)) // After an error, the next poll reads it again.
 		match = measurementStartPattern.FindSubmatch(output)
 		return match != nil || hasExited(generator.process)
 	})
 	if err != nil {
-		return generator, start, err
+		return time.Time{}, err
 	}
 	if match == nil {
-		return generator, start, b.describeExit(name, generator.process)
+		return time.Time{}, b.describeExit(generator.name, generator.process)
 	}
-	start, err = time.Parse(time.RFC3339Nano, string(match[1]))
-	return generator, start, errors.Join(err, b.setLogOnlyScale(ctx, scale))
+	return time.Parse(time.RFC3339Nano, string(match[1]))
 }
 
 // waitForBacklog keeps one overloaded measurement from spoiling the next.

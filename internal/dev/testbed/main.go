@@ -2,7 +2,8 @@
 
 // Command testbed measures one member's share of a multiple of the reference
 // load on a kernel network. `testbed congestion` measures the recovery of a whole
-// cluster on capped links. Run it as root; docs/benchmarking.md describes it.
+// cluster on capped links, and `testbed wipe` its restore.
+// Run it as root; docs/benchmarking.md describes it.
 package main
 
 import (
@@ -27,6 +28,8 @@ func main() {
 		err = runLogOnlyMember(ctx, os.Args[2:])
 	case len(os.Args) > 1 && os.Args[1] == congestionCommand:
 		err = runCongestionCommand(ctx, os.Args[2:])
+	case len(os.Args) > 1 && os.Args[1] == wipeCommand:
+		err = runWipeCommand(ctx, os.Args[2:])
 	default:
 		err = runCommand(ctx, os.Args[1:])
 	}

@@ -22,6 +22,8 @@ import (
 //	flags MEMBER_FLAGS...
 //	restart|restart-capped|wipe BINARY [NAME=VALUE...]
 //	sleep DURATION
+//	link MBPS
+//	wait TEXT_IN_THE_LOG...
 func (b *bed) runSteps(ctx context.Context, input io.Reader, report func(result) error) error {
 	for lines := bufio.NewScanner(input); lines.Scan() && lines.Text() != "exit" && ctx.Err() == nil; {
 		fields := strings.Fields(lines.Text())
@@ -64,10 +66,33 @@ func (b *bed) runStep(ctx context.Context, verb string, arguments []string, repo
 	case "sleep":
 		duration, err := time.ParseDuration(arguments[0])
 		return errors.Join(err, b.sleepUntil(ctx, time.Now().Add(duration)))
+	case "link":
+		return b.capStoreLink(ctx, arguments[0])
+	case "wait":
+		return b.waitForMessage(ctx, strings.Join(arguments, " "))
 	case "restart", "restart-capped", "wipe":
 		return b.replaceMember(ctx, verb, arguments[0], arguments[1:])
 	}
 	return fmt.Errorf("unknown step %q", verb)
+}
+
+// capStoreLink limits what the store sends to the member, in megabits per second.
+func (b *bed) capStoreLink(ctx context.Context, mbps string) error {
+	_ = runCommandLines(ctx, "tc qdisc delete dev veth0 root") // There is none at first.
+	return runCommandLines(ctx, "tc qdisc add dev veth0 root handle 1: htb",
+		"tc class add dev veth0 parent 1: classid 1:1 htb rate "+mbps+"mbit burst 512k cburst 512k quantum 65536",
+		"tc qdisc add dev veth0 parent 1:1 bfifo limit 2500000",
+		fmt.Sprintf("tc filter add dev veth0 parent 1: protocol ip u32 match ip sport %d 0xffff flowid 1:1", storePort))
+}
+
+// waitForMessage returns once the member logs text again.
+func (b *bed) waitForMessage(ctx context.Context, text string) error {
+	countMessages := func() int {
+		output, _ := os.ReadFile(b.getLogPath(memberName)) // After an error, the next poll reads it again.
+		return strings.Count(string(output), text)
+	}
+	startCount := countMessages()
+	return b.waitUntil(ctx, "the member logs "+text, drainTimeout, func() bool { return countMessages() > startCount })
 }
 
 func (b *bed) replaceMember(ctx context.Context, verb, executable string, environment []string) (err error) {
