@@ -37,6 +37,8 @@ func (m *member) divideResources() (err error) {
 		m.logger.Warn("--cache-mib does not fit in the memory budget and is reduced", "cache_mib", m.memory.CacheBytes>>20, "memory_mib", m.memory.TotalBytes>>20)
 	}
 	m.config.Tuning.BufferBytes = int(m.memory.ApplyBytes / 2)
+	// Only a replay fills ApplyBytes, and a member uploads after it has caught up.
+	m.config.Checkpoints.BufferBytes = m.memory.ApplyBytes / 4
 	descriptors := budget.GetDescriptors()
 	clientLimits, monitorLimits := m.memory.Clients, budget.Unlimited
 	clientLimits.ConnectionCount = min(clientLimits.ConnectionCount, descriptors.ClientCount)

@@ -2,6 +2,7 @@ package devstore
 
 import (
 	"cmp"
+	"crypto/md5"
 	"encoding/json"
 	"hash"
 	"hash/crc32"
@@ -127,9 +128,11 @@ func (d gcsDialect) prepareAction(bucket *bucket, request storeRequest, faults *
 		target.precondition.isOccupied = true
 		return prepareDelete(bucket, request.key, target.precondition, http.StatusNoContent)
 	case operationCopy:
+		digest := md5.New()
+		target.checksums = map[hash.Hash]string{digest: ""}
 		prepared := prepareCopy(bucket, d.sourceKey, target)
 		prepared.respond = func(writer http.ResponseWriter) {
-			writeJSON(writer, jsonObject{"kind": "storage#rewriteResponse", "done": true})
+			writeJSON(writer, jsonObject{"kind": "storage#rewriteResponse", "done": true, "resource": jsonObject{"md5Hash": formatChecksum(digest)}})
 		}
 		return prepared
 	case operationCreate:

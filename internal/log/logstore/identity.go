@@ -200,6 +200,13 @@ func (g guardedStore) Put(ctx context.Context, key string, body []byte) error {
 	return g.Store.Put(ctx, key, body)
 }
 
+func (g guardedStore) Copy(ctx context.Context, sourceKey, targetKey string) ([]byte, error) {
+	if err := g.identity.confirmIdentity(ctx); err != nil {
+		return nil, err
+	}
+	return g.Store.Copy(ctx, sourceKey, targetKey)
+}
+
 func (g guardedStore) Delete(ctx context.Context, keys ...string) error {
 	if err := g.identity.confirmIdentity(ctx); err != nil {
 		return err

@@ -76,19 +76,20 @@ func (d *driver) PutObject(ctx context.Context, name string, body []byte, condit
 
 // CopyObject implements restbackend.Driver. A rewrite takes several requests only if the
 // storage class or the encryption key changes, and the target appears with the last.
-func (d *driver) CopyObject(ctx context.Context, sourceName, targetName string) error {
+func (d *driver) CopyObject(ctx context.Context, sourceName, targetName string) (string, error) {
 	path := formatObjectPath(sourceName) + "/rewriteTo/b/" + d.bucket + formatObjectPath(targetName)
-	for query := (url.Values{"fields": {"kind,done,rewriteToken"}}); ; {
+	for query := (url.Values{"fields": {"kind,done,rewriteToken,resource/md5Hash"}}); ; {
 		var progress struct {
 			resourceKind
 			Done         bool
 			RewriteToken string
+			Resource     struct{ MD5Hash string }
 		}
 		_, err := d.fetchResource(ctx, restbackend.NewRequest(http.MethodPost, d.buildBucketURL(path, query)), "storage#rewriteResponse", &progress)
 		if err != nil || progress.Done {
-			return d.classifyObjectError(ctx, sourceName, err)
+			return progress.Resource.MD5Hash, d.classifyObjectError(ctx, sourceName, err)
 		} else if progress.RewriteToken == "" {
-			return errors.New("response to an unfinished rewrite lacks a rewriteToken")
+			return "", errors.New("response to an unfinished rewrite lacks a rewriteToken")
 		}
 		query.Set("rewriteToken", progress.RewriteToken)
 	}

@@ -3,6 +3,7 @@ package restbackend
 import (
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"net/http"
 
@@ -45,10 +46,14 @@ func (b *backend) putObject(ctx context.Context, operation storehttp.Operation, 
 }
 
 // Copy implements objectstore.Store.
-func (b *backend) Copy(ctx context.Context, sourceKey, targetKey string) error {
-	return storehttp.ClassifyCopyError(b.sendRequest(storehttp.OperationCopy, targetKey, func() error {
-		return b.driver.CopyObject(ctx, b.qualifyKey(sourceKey), b.qualifyKey(targetKey))
-	}))
+func (b *backend) Copy(ctx context.Context, sourceKey, targetKey string) ([]byte, error) {
+	var encodedDigest string
+	err := b.sendRequest(storehttp.OperationCopy, targetKey, func() (err error) {
+		encodedDigest, err = b.driver.CopyObject(ctx, b.qualifyKey(sourceKey), b.qualifyKey(targetKey))
+		return err
+	})
+	digest, _ := base64.StdEncoding.DecodeString(encodedDigest) // Malformed text matches no MD5.
+	return digest, storehttp.ClassifyCopyError(err)
 }
 
 // Delete implements objectstore.Store.

@@ -126,17 +126,17 @@ func (s Store) Put(ctx context.Context, key string, body []byte) error {
 
 // Copy copies an object within the store. It may also return objectstore.ErrCopyUnsupported, or ErrUnreadable
 // if the copy keeps failing while the store is available. After either, the caller must upload the content.
-func (s Store) Copy(ctx context.Context, sourceKey, targetKey string) error {
+func (s Store) Copy(ctx context.Context, sourceKey, targetKey string) (digest []byte, err error) {
 	var unsupported error
 	s.CountsAnyFailure = true
-	err := s.DoRead(ctx, sourceKey, func(ctx context.Context) error {
-		err := s.Store.Copy(ctx, sourceKey, targetKey)
+	err = s.DoRead(ctx, sourceKey, func(ctx context.Context) (err error) {
+		digest, err = s.Store.Copy(ctx, sourceKey, targetKey)
 		if errors.Is(err, objectstore.ErrCopyUnsupported) {
 			unsupported, err = err, nil
 		}
 		return err
 	})
-	return cmp.Or(err, unsupported)
+	return digest, cmp.Or(err, unsupported)
 }
 
 // List returns the first limit objects under prefix, or all if limit is 0.

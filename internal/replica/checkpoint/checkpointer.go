@@ -82,6 +82,7 @@ type Checkpointer struct {
 	notDueTime time.Duration
 	// unresumableID is an own checkpoint that has no progress record.
 	unresumableID uint64
+	hasCopyFailed bool
 }
 
 // NewCheckpointer returns a checkpointer for one open database.
@@ -142,10 +143,20 @@ func (c *Checkpointer) runCheckpointStep(ctx context.Context) error {
 		c.notDueTime = now
 		return nil
 	}
-	if now-c.notDueTime < c.config.getTakeoverDelay(c.getRank(current), current.GetFallback().Size) {
+	if now-c.notDueTime < c.config.getTakeoverDelay(c.getRank(current), c.estimateUploadBytes(current)) {
 		return nil
 	}
 	return c.takeCheckpoint(ctx, current.LastID+1)
+}
+
+// estimateUploadBytes returns what a checkpoint costs a member that has not written its parent.
+// One that was restored from the newest checkpoint has the store copy most of its files.
+func (c *Checkpointer) estimateUploadBytes(current catalog.Catalog) uint64 {
+	newestID := current.GetNewest().ID
+	if slices.ContainsFunc(c.config.RestoredFiles, func(file File) bool { return file.OwnerID == newestID }) {
+		return 0
+	}
+	return current.GetFallback().Size
 }
 
 // getSilenceTimeout returns how long pending may show no progress. An author gets
@@ -280,6 +291,9 @@ func (c *Checkpointer) uploadAndPublish(ctx context.Context, pending catalog.Che
 	startTime := c.config.Scheduler.Now()
 	transfer := &upload{config: &c.config, limiter: &c.limiter, localFiles: c.localFiles, progress: progress, writeObject: c.config.Repository.createObject}
 	transfer.isOverdue, transfer.uplink, transfer.downlink = c.isOverdue(pending, progress), c.uplink, c.downlink
+	if !c.hasCopyFailed {
+		transfer.copySourceID = c.config.Log.GetCatalog().GetNewest().ID
+	}
 	var manifest Manifest
 	group, groupContext := scheduler.NewGroup(ctx, c.config.Scheduler)
 	reportContext, stopReports := c.config.Scheduler.WithCancel(groupContext)
@@ -294,11 +308,13 @@ func (c *Checkpointer) uploadAndPublish(ctx context.Context, pending catalog.Che
 	})
 	group.Go(func() error { return c.reportProgress(reportContext, pending, transfer) })
 	if err := errors.Join(group.Wait(), c.config.FS.RemoveAll(c.config.Directory)); err != nil {
+		c.hasCopyFailed = c.hasCopyFailed || errors.Is(err, errCopyFailed)
 		return err
 	}
 	c.localFiles = indexFiles(manifest.Files)
 	c.config.Logger.Info("uploaded a checkpoint", "checkpoint_id", pending.ID, "parent_id", pending.ParentID, "position", manifest.Position,
-		"total_bytes", manifest.GetSize(), "uploaded_bytes", transfer.uploadedBytes.Load(), "duration", c.config.Scheduler.Now()-startTime)
+		"total_bytes", manifest.GetSize(), "uploaded_bytes", transfer.uploadedBytes.Load(), "copied_bytes", transfer.copiedBytes.Load(),
+		"duration", c.config.Scheduler.Now()-startTime)
 	return c.config.Log.ProposeOperation(ctx, catalog.Operation{
 		Kind: catalog.Publish, ID: pending.ID, Position: manifest.Position, Hash: manifest.Hash, Size: uint64(manifest.GetSize()),
 	})

@@ -44,6 +44,7 @@ type testMember struct {
 	files   map[string][]byte
 	// snapshots holds the files at each position at which a snapshot was taken.
 	snapshots     map[uint64]map[string][]byte
+	restoredFiles []File
 	hashOffset    uint64
 	validationErr error
 	runErr        error
@@ -109,7 +110,7 @@ func (c *testCluster) startMember(ctx context.Context, member *testMember) {
 			}
 			return ids
 		},
-		IsStoreReachable: func() bool { return true }, IsDatabaseNew: member.isDatabaseNew,
+		IsStoreReachable: func() bool { return true }, IsDatabaseNew: member.isDatabaseNew, RestoredFiles: member.restoredFiles,
 		IsRestoring: func(memberID uint64) bool { return c.members[memberID-1].isRestoring },
 	})
 	member.process.Go(func() {

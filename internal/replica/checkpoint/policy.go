@@ -18,6 +18,8 @@ type Policy struct {
 	UploadRate int64
 	// ChunkSize is the size of an object, and so of a burst on the link.
 	ChunkSize int64
+	// BufferBytes limits the chunks that an upload holds in memory, but not below those of minUploadConcurrency files.
+	BufferBytes int64
 }
 
 // The defaults are explained in journal/checkpoints.md.
@@ -37,11 +39,12 @@ const (
 
 func (p Policy) applyDefaults() Policy {
 	return Policy{
-		Interval:   cmp.Or(p.Interval, DefaultInterval),
-		LogBytes:   cmp.Or(p.LogBytes, DefaultLogBytes),
-		LogEntries: cmp.Or(p.LogEntries, DefaultLogEntries),
-		UploadRate: cmp.Or(p.UploadRate, DefaultUploadRate),
-		ChunkSize:  cmp.Or(p.ChunkSize, DefaultChunkSize),
+		Interval:    cmp.Or(p.Interval, DefaultInterval),
+		LogBytes:    cmp.Or(p.LogBytes, DefaultLogBytes),
+		LogEntries:  cmp.Or(p.LogEntries, DefaultLogEntries),
+		UploadRate:  cmp.Or(p.UploadRate, DefaultUploadRate),
+		ChunkSize:   cmp.Or(p.ChunkSize, DefaultChunkSize),
+		BufferBytes: cmp.Or(p.BufferBytes, maxUploadConcurrency*buffersPerFile*DefaultChunkSize),
 	}
 }
 

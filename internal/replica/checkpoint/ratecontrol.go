@@ -65,12 +65,12 @@ func (c *rateController) getRate() float64 {
 
 func (c *rateController) getLatencyLimit() time.Duration { return c.baseLatency*5/4 + maxQueueDelay }
 
-// getWindowBytes returns the limit on the bytes in flight. A full window implies latencies above getLatencyLimit.
+// getWindowBytes returns the limit on the bytes in flight. It bounds the queue on a link that the rate exceeds.
 func (c *rateController) getWindowBytes() int64 {
 	if c.baseLatency == 0 {
 		return DefaultChunkSize
 	}
-	return DefaultChunkSize + int64(2*c.rate*c.getLatencyLimit().Seconds())
+	return DefaultChunkSize + int64(c.rate*c.getLatencyLimit().Seconds())
 }
 
 func (c *rateController) setRate(rate float64) { c.rate = min(max(rate, MinUploadRate), c.targetRate) }

@@ -111,23 +111,16 @@ func (u *upload) isChunkStored(file File, index int) bool {
 }
 
 // checkResumedSize fails if too many of the objects of checkpoint id belong to
-// files that the database no longer has. names are the files of the snapshot.
-func (u *upload) checkResumedSize(id uint64, objects []objectstore.ObjectInfo, names []string) error {
+// files that the database no longer has. sizes are those of the snapshot's files.
+func checkResumedSize(id uint64, objects []objectstore.ObjectInfo, sizes map[string]int64) error {
 	var storedBytes, snapshotBytes int64
 	for _, object := range objects {
 		if strings.HasPrefix(object.Key, formatDataPrefix(id)) {
 			storedBytes += object.Size
 		}
 	}
-	if storedBytes == 0 {
-		return nil
-	}
-	for _, name := range names {
-		info, err := u.config.FS.Stat(u.config.FS.PathJoin(u.config.Directory, name))
-		if err != nil {
-			return err
-		}
-		snapshotBytes += info.Size()
+	for _, size := range sizes {
+		snapshotBytes += size
 	}
 	if storedBytes > maximumResumedSizeFactor*snapshotBytes {
 		return fmt.Errorf("interrupted uploads stored %d bytes for a snapshot of %d bytes", storedBytes, snapshotBytes)

@@ -21,6 +21,8 @@ import (
 const (
 	// Each file alternates one PUT and one GET, and so moves about ratePerFile bytes a second.
 	minUploadConcurrency, maxUploadConcurrency, ratePerFile = 8, 64, 8 << 20
+	// A file holds its chunk, and either the body of the PUT or that of the GET.
+	buffersPerFile = 2
 	// localReadFactor is how much faster than uploads local checksums may run.
 	localReadFactor = 8
 	// scrubPeriod is the mean number of checkpoints of a lineage between two
@@ -41,15 +43,19 @@ type upload struct {
 	localFiles map[string]File
 	// storedFiles holds, by name, the files of the parent and of progress whose objects all exist.
 	storedFiles map[string]File
-	progress    *progressRecord
-	writeObject objectWriter
+	// copySources holds, by name, the files to copy from checkpoint copySourceID, which may be 0. copyLimiter paces their local reads.
+	copySourceID uint64
+	copySources  map[string]File
+	copyLimiter  *rateLimiter
+	progress     *progressRecord
+	writeObject  objectWriter
 	// keyTag is the File.KeyTag of each uploaded file.
 	keyTag string
 	// mutableChecksums holds, by name, the chunk checksums of the mutable files just after WriteSnapshot opened them.
 	mutableChecksums map[string][]uint64
 	isOverdue        bool
 
-	processedBytes, uploadedBytes atomic.Int64
+	processedBytes, uploadedBytes, copiedBytes atomic.Int64
 }
 
 func indexFiles(files []File) map[string]File {
@@ -94,53 +100,88 @@ func (u *upload) run(ctx context.Context, pending catalog.Checkpoint) (Manifest,
 	if err := u.readMutableChecksums(names); err != nil {
 		return Manifest{}, err
 	}
-	if err := u.checkResumedSize(pending.ID, objects, names); err != nil {
-		return Manifest{}, err
-	}
-	rate, err := u.setTargetRate(names)
+	sizes, err := u.readSizes(names)
 	if err != nil {
 		return Manifest{}, err
 	}
-	concurrency := int(min(max(rate/ratePerFile, minUploadConcurrency), maxUploadConcurrency))
-	manifest.Files = make([]File, len(names))
-	unitTables := make([]File, len(names))
-	err = scheduler.ForEach(ctx, u.config.Scheduler, len(names), concurrency, func(ctx context.Context, index int) (err error) {
-		path := fs.PathJoin(directory, names[index])
-		if manifest.Files[index], err = u.storeFile(ctx, path, pending.ID); err != nil {
-			return err
-		}
-		if expected, isMutable := u.mutableChecksums[names[index]]; isMutable && !slices.Equal(expected, manifest.Files[index].Checksums) {
-			return fmt.Errorf("%s has changed on the disk since the snapshot", path)
-		}
-		if unitTables[index], err = u.storeUnitTable(ctx, path, manifest.Files[index], pending.ID); err != nil {
-			return err
-		}
-		return fs.Remove(path) // The hard link would keep a compacted file on the disk.
-	})
-	if err != nil {
+	if err := checkResumedSize(pending.ID, objects, sizes); err != nil {
 		return Manifest{}, err
 	}
-	manifest.Files = mergeUnitTables(manifest.Files, unitTables)
+	if u.copySources, err = u.selectCopySources(ctx, pending.ID, sizes); err != nil {
+		return Manifest{}, err
+	}
+	if manifest.Files, err = u.storeFiles(ctx, names, pending.ID, u.setTargetRate(sizes)); err != nil {
+		return Manifest{}, err
+	}
 	return manifest, u.config.Repository.writeManifest(ctx, u.writeObject, formatManifestKey(pending.ID), manifest)
 }
 
-// setTargetRate selects the rate by the size of those files among names that seem not to be stored.
-func (u *upload) setTargetRate(names []string) (int64, error) {
-	var missingBytes int64
+// storeFiles returns the files of the manifest. Copies run beside the uploads, because they need no link.
+func (u *upload) storeFiles(ctx context.Context, names []string, checkpointID uint64, rate int64) ([]File, error) {
+	fs := u.config.FS
+	files, unitTables := make([]File, len(names)), make([]File, len(names))
+	group, ctx := scheduler.NewGroup(ctx, u.config.Scheduler)
+	startWorkers := func(areCopied bool, concurrency int) {
+		group.Go(func() error {
+			return scheduler.ForEach(ctx, u.config.Scheduler, len(names), concurrency, func(ctx context.Context, index int) (err error) {
+				path := fs.PathJoin(u.config.Directory, names[index])
+				switch source, isCopied := u.copySources[names[index]]; {
+				case isCopied != areCopied:
+					return nil
+				case isCopied:
+					files[index], err = u.copyFile(ctx, path, source, checkpointID)
+				default:
+					files[index], err = u.storeFile(ctx, path, checkpointID)
+				}
+				if err != nil {
+					return err
+				}
+				if expected, isMutable := u.mutableChecksums[names[index]]; isMutable && !slices.Equal(expected, files[index].Checksums) {
+					return fmt.Errorf("%s has changed on the disk since the snapshot", path)
+				}
+				if unitTables[index], err = u.storeUnitTable(ctx, path, files[index], checkpointID); err != nil {
+					return err
+				}
+				return fs.Remove(path) // The hard link would keep a compacted file on the disk.
+			})
+		})
+	}
+	bufferBytes := u.config.BufferBytes
+	if len(u.copySources) > 0 {
+		startWorkers(true, copyFileConcurrency)
+		bufferBytes -= copyFileConcurrency * u.config.ChunkSize
+	}
+	startWorkers(false, int(max(min(rate/ratePerFile, bufferBytes/(buffersPerFile*u.config.ChunkSize), maxUploadConcurrency), minUploadConcurrency)))
+	err := group.Wait()
+	return mergeUnitTables(files, unitTables), err
+}
+
+// readSizes returns, by name, the sizes of the snapshot's files.
+func (u *upload) readSizes(names []string) (map[string]int64, error) {
+	sizes := make(map[string]int64, len(names))
 	for _, name := range names {
 		info, err := u.config.FS.Stat(u.config.FS.PathJoin(u.config.Directory, name))
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		if u.storedFiles[name].Size != info.Size() {
-			missingBytes += info.Size()
+		sizes[name] = info.Size()
+	}
+	return sizes, nil
+}
+
+// setTargetRate selects the rate by the sizes of the files that seem to need an upload.
+func (u *upload) setTargetRate(sizes map[string]int64) int64 {
+	var missingBytes int64
+	for name, size := range sizes {
+		if u.storedFiles[name].Size != size && u.copySources[name].Size != size {
+			missingBytes += size
 		}
 	}
 	rate := u.config.computeUploadRate(u.config.Log.GetCatalog(), missingBytes)
 	u.limiter.bytesPerSecond = float64(rate)
 	u.uplink.beginUpload(rate)
 	u.downlink.beginUpload(rate)
-	return rate, nil
+	return rate
 }
 
 // readMutableChecksums covers the files that validateFile cannot check, and that are uploaded last.
