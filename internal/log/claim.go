@@ -1,6 +1,7 @@
 package log
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -75,7 +76,8 @@ func (p *protocol) claimIfDue(s *slot) {
 	}
 	for plan := &p.budget.plan; ; {
 		race := p.describeRace(s)
-		if !p.isDue(plan.ComputeClaimTime(race)) || (!s.isPlanned || !plan.IsPlanned(race)) && !p.budget.acquireRetry() {
+		isRedundant := race.HasNotice || race.Rank > 0
+		if !p.isDue(plan.ComputeClaimTime(race)) || isRedundant && !p.hasRoomForRedundantClaim(s) || (!s.isPlanned || !plan.IsPlanned(race)) && !p.budget.acquireRetry() {
 			return
 		}
 		p.claim(s)
@@ -96,7 +98,7 @@ func (p *protocol) needsVacancyCheck(s *slot) bool {
 
 // getResolveDelay returns how long a claim of s may take before it is presumed lost.
 func (p *protocol) getResolveDelay(s *slot) time.Duration {
-	return p.health.putLatency.getHedgeDelay() + estimateTransferTime(s.claimedBytes)
+	return p.health.putLatency.getHedgeDelay() + estimateTransferTime(s.claimedBytes) + p.flow.getMargin()
 }
 
 func (p *protocol) describeRace(s *slot) pacing.Race {
@@ -105,7 +107,7 @@ func (p *protocol) describeRace(s *slot) pacing.Race {
 		ClaimCount: s.claims.count, LastClaimAt: s.claims.lastSentAt,
 		HasFailed: s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1 && !s.isRejected,
 		HasNotice: len(s.claimedBatchIDs) > 0, LastNoticeAt: s.lastClaimAt,
-		ResolveDelay: p.getResolveDelay(s), PeerDelay: p.group.usualDelay,
+		ResolveDelay: p.getResolveDelay(s), PeerDelay: p.group.usualDelay + p.flow.getMargin()/4,
 	}
 }
 
@@ -141,6 +143,7 @@ func (p *protocol) claim(s *slot) {
 	}
 	p.requestIdentityChecks(s, entry.Batches)
 	s.claims.observeRequest(p.now)
+	s.uploadBytes = len(*request.object)
 	p.health.observeRequest(p.now)
 	p.writes.observeClaim(p.now)
 	p.counters.ClaimCount++
@@ -181,6 +184,11 @@ type claimResult struct {
 }
 
 func (p *protocol) handleClaimResult(result claimResult) {
+	if errors.Is(result.err, context.Canceled) {
+		// Its position is decided, and the claim is no evidence that this member's PUTs fail.
+		p.writes.unansweredCount = max(p.writes.unansweredCount-1, 0)
+		return
+	}
 	isAnswer := p.observeClaimResponse(result)
 	p.writes.observeClaimResult(isAnswer, result.err)
 	switch {

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -61,8 +61,10 @@ func (s overloadScenario) String() string {
 
 // overloadSecond holds the writes that started in one second, and the bytes that moved in it.
 type overloadSecond struct {
-	latencies                 []time.Duration
-	committedBytes, sentBytes int64
+	latencies                              []time.Duration
+	committedBytes, sentBytes, storedBytes int64
+	// statuses are those of the members at the end of the second.
+	statuses []Status
 }
 
 // overloadRun offers open-loop writes to a cluster on capped links.
@@ -90,9 +92,12 @@ func runOverload(t testing.TB, seed uint64, scenario overloadScenario, trigger o
 		seconds: make([]overloadSecond, 1), pendingWrites: map[uint64]pendingOverloadWrite{},
 	}
 	r.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
+	r.bucket.OnMutation = func(mutation simstore.Mutation) { r.getCurrentSecond().storedBytes += int64(len(mutation.Body)) }
 	r.adjustConfig = func(config *Config) { config.Apply = r.acknowledgeWrites }
 	r.run(func(ctx context.Context) {
 		r.startMembers(ctx, r.memberCount)
+		r.sleep(ctx, 2*rejoinDelay) // The trees form before the normal latency is measured.
+		startTime := r.simulation.Now()
 		r.setLinkRates(r.linkRate)
 		for _, member := range r.members {
 			member.store.Link = r.network.GetMemberLink(member.config.MemberID)
@@ -101,9 +106,9 @@ func runOverload(t testing.TB, seed uint64, scenario overloadScenario, trigger o
 		}
 		r.simulation.Go(func() { r.sampleLinks(ctx) })
 		r.sleep(ctx, overloadWarmUp)
-		r.triggerStart = int(r.simulation.Now() / time.Second)
+		r.triggerStart = int((r.simulation.Now() - startTime) / time.Second)
 		trigger.run(ctx, r)
-		r.triggerEnd = int(r.simulation.Now() / time.Second)
+		r.triggerEnd = int((r.simulation.Now() - startTime) / time.Second)
 		// The writes of the last observed second get one more to complete.
 		r.sleep(ctx, observationTime+time.Second)
 	})
@@ -137,6 +142,7 @@ func (r *overloadRun) sampleLinks(ctx context.Context) {
 		var total int64
 		for _, member := range r.members {
 			total += member.store.Link.CountSentBytes()
+			r.getCurrentSecond().statuses = append(r.getCurrentSecond().statuses, member.Status())
 		}
 		r.getCurrentSecond().sentBytes, previousTotal = total-previousTotal, total
 		r.seconds = append(r.seconds, overloadSecond{})
@@ -146,6 +152,8 @@ func (r *overloadRun) sampleLinks(ctx context.Context) {
 func (r *overloadRun) offerWrites(ctx context.Context, member *testMember) {
 	const clusterWritesPerSecond = 500
 	padding := rand.NewChaCha8([32]byte{byte(member.config.MemberID)})
+	gate := &overloadGate{member: member, hasWrites: member.process.NewSignal()}
+	member.process.Go(func() { gate.admitWrites(ctx) })
 	for {
 		meanSeconds := float64(r.memberCount) / clusterWritesPerSecond / r.loadFactor
 		if member.process.Sleep(ctx, time.Duration(r.simulation.Random.ExpFloat64()*meanSeconds*float64(time.Second))) != nil {
@@ -156,8 +164,39 @@ func (r *overloadRun) offerWrites(ctx context.Context, member *testMember) {
 		second := r.getCurrentSecond()
 		r.pendingWrites[binary.BigEndian.Uint64(record)] = pendingOverloadWrite{r.simulation.Now(), len(r.seconds) - 1, len(second.latencies)}
 		second.latencies = append(second.latencies, overloadWriteTimeout)
-		if _, err := member.Append(record); err != nil {
-			require.ErrorIs(r.t, err, ErrOverloaded)
+		gate.writes = append(gate.writes, waitingWrite{record, member.process.Now()})
+		gate.hasWrites.Notify()
+	}
+}
+
+// overloadGate models the gate LogSpace of package admission for one connection.
+type overloadGate struct {
+	member        *testMember
+	writes        []waitingWrite
+	hasWrites     scheduler.Signal
+	sheddingUntil time.Duration
+}
+
+type waitingWrite struct {
+	record    []byte
+	arrivedAt time.Duration
+}
+
+func (g *overloadGate) admitWrites(ctx context.Context) {
+	const dispatchInterval, maxBurstWait, maxSheddingWait, sheddingPeriod = 5 * time.Millisecond, 4 * time.Second, 100 * time.Millisecond, 2 * time.Second
+	for timeout := scheduler.NoTimeout; g.hasWrites.Wait(ctx, timeout) == nil; {
+		timeout = scheduler.NoTimeout
+		for now := g.member.process.Now(); len(g.writes) > 0; g.writes = g.writes[1:] {
+			waitingBytes, batchBytes := g.member.GetIntakeLevel()
+			if wait := now - g.writes[0].arrivedAt; wait > maxBurstWait || now < g.sheddingUntil && wait > maxSheddingWait {
+				g.sheddingUntil = now + sheddingPeriod
+			} else if waitingBytes < batchBytes {
+				_, err := g.member.Append(g.writes[0].record)
+				require.NoError(g.member.cluster.t, err)
+			} else {
+				timeout = dispatchInterval
+				break
+			}
 		}
 	}
 }
@@ -214,10 +253,18 @@ func computeCommitRate(seconds []overloadSecond) (bytesPerSecond float64) {
 
 func (r *overloadRun) formatSeconds() string {
 	var table strings.Builder
-	fmt.Fprintf(&table, "the trigger runs from second %d to %d\nsecond  p50 ms  p99 ms  committed MB  sent MB per member\n", r.triggerStart, r.triggerEnd)
+	fmt.Fprintf(&table, "the trigger runs from second %d to %d\nsecond  p50 ms  p99 ms  committed MB  sent MB per member  stored MB  core  queue p50/max ms  windows MB\n", r.triggerStart, r.triggerEnd)
 	for index, second := range r.seconds {
-		fmt.Fprintf(&table, "%6d %7.0f %7.0f %13.1f %19.1f\n", index, computePercentile(second.latencies, 50), computePercentile(second.latencies, 99),
-			float64(second.committedBytes)/1e6, float64(second.sentBytes)/1e6/float64(r.memberCount))
+		coreCount, windowBytes, queueDelays := 0, 0, []time.Duration{}
+		for _, status := range second.statuses {
+			if !status.IsFollower {
+				coreCount++
+			}
+			windowBytes, queueDelays = windowBytes+status.WindowBytes, append(queueDelays, status.QueueDelay)
+		}
+		fmt.Fprintf(&table, "%6d %7.0f %7.0f %13.2f %19.1f %10.2f %5d %10.0f/%-6.0f %11.2f\n", index, computePercentile(second.latencies, 50), computePercentile(second.latencies, 99),
+			float64(second.committedBytes)/1e6, float64(second.sentBytes)/1e6/float64(r.memberCount), float64(second.storedBytes)/1e6,
+			coreCount, computePercentile(queueDelays, 50), computePercentile(queueDelays, 99), float64(windowBytes)/1e6)
 	}
 	return table.String()
 }
@@ -229,24 +276,24 @@ func TestLatencyRecoversAfterOverload(t *testing.T) {
 				r := runOverload(t, 1, scenario, trigger, maxRecoveryTime+3*time.Second)
 				t.Log(r.formatSeconds())
 				require.Less(t, r.computeNormalP99(), 250.0, "p99 in ms before the trigger")
-				assert.LessOrEqual(knownbug.ExpectFailure(t, "1.51"), r.computeRecoveryTime(), maxRecoveryTime)
+				assert.LessOrEqual(t, r.computeRecoveryTime(), maxRecoveryTime)
 			})
 		}
 	}
 }
 
-// BenchmarkOverload reports means over seeds in simulated time. A recovery time of 20 s means none.
+// BenchmarkOverload reports means over seeds in simulated time. A recovery time of 12 s means none.
 // Run it with -benchtime 1x, and with -v for the figures of each second.
 func BenchmarkOverload(b *testing.B) {
 	for _, scenario := range []overloadScenario{
-		{3, 20 * simlink.Mbps, 0.5e6}, {7, 100 * simlink.Mbps, 2e6}, {7, 1000 * simlink.Mbps, 13.8e6},
+		{3, 20 * simlink.Mbps, 0.5e6}, {7, 20 * simlink.Mbps, 0.4e6}, {21, 20 * simlink.Mbps, 0.2e6}, {7, 100 * simlink.Mbps, 2e6}, {7, 1000 * simlink.Mbps, 13.8e6},
 		{21, 100 * simlink.Mbps, 1e6}, {21, 1000 * simlink.Mbps, 13.8e6}, {35, 200 * simlink.Mbps, 1.5e6}, {35, 1000 * simlink.Mbps, 13.8e6},
 	} {
 		for _, trigger := range overloadTriggers {
 			b.Run(fmt.Sprint(scenario, "/", trigger.name), func(b *testing.B) {
 				sums := map[string]float64{"ns/op": 0}
 				for seed := uint64(0); b.Loop(); seed++ {
-					r := runOverload(b, seed, scenario, trigger, 20*time.Second)
+					r := runOverload(b, seed, scenario, trigger, 12*time.Second)
 					if testing.Verbose() {
 						b.Log(r.formatSeconds())
 					}

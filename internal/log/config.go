@@ -31,6 +31,8 @@ type Pins interface {
 type Transport interface {
 	// Send never blocks, may drop the message, and does not modify it.
 	Send(memberID uint64, message []byte)
+	// SendBulk is Send through a separate queue, which delays no message of Send.
+	SendBulk(memberID uint64, message []byte)
 }
 
 // Peer is another member of the cluster.

@@ -94,15 +94,15 @@ func TestEntryThatWasReadWithoutLinksIsRelayedAfterIdentityCheck(t *testing.T) {
 	p.step()
 	p.receive(2, heartbeat{canClaim: true, heardIDs: []uint64{1}})
 	p.effects.unicasts = nil
-	p.relay.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
-	p.tree.sendBacklog(2, 0)
+	p.relay.handleEntryRequest(&peerState{Peer: Peer{ID: 2}}, entryRequest{positions: []uint64{1}})
+	p.tree.sendBacklog(&peerState{Peer: Peer{ID: 2}}, 0)
 	assert.Empty(t, p.effects.unicasts, "no confirmation has passed")
 	require.Equal(t, []integrity.Confirmation{{IdentitySince: p.now}}, p.step().checks.Confirmations)
 	p.checker.HandleConfirmation(integrity.Confirmation{IdentitySince: p.now - 1}, false)
-	p.relay.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
+	p.relay.handleEntryRequest(&peerState{Peer: Peer{ID: 2}}, entryRequest{positions: []uint64{1}})
 	assert.Empty(t, p.effects.unicasts, "the check is older than the read")
 	p.checker.HandleConfirmation(integrity.Confirmation{IdentitySince: p.now}, false)
-	p.relay.handleEntryRequest(2, entryRequest{positions: []uint64{1}})
+	p.relay.handleEntryRequest(&peerState{Peer: Peer{ID: 2}}, entryRequest{positions: []uint64{1}})
 	assert.Len(t, p.effects.unicasts, 1)
 }
 

@@ -60,6 +60,8 @@ type congestedClient struct {
 	links  []*testLink
 }
 
+func (c congestedClient) SendBulk(receiverID uint64, data []byte) { c.Send(receiverID, data) }
+
 func (c congestedClient) Send(memberID uint64, message []byte) {
 	c.links[c.config.MemberID].transmit(c.links[memberID], len(message), func() { c.config.Transport.Send(memberID, message) })
 }

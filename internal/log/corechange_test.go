@@ -13,7 +13,7 @@ import (
 func TestOldBatchIsSubmittedAgainAfterChangeOfParent(t *testing.T) {
 	for age, isSubmitted := range map[time.Duration]bool{heartbeatInterval: false, silenceTimeout / 2: true} {
 		p := newFollower(t)
-		_, _, err := p.intake.addRecord([]byte("record"), p.now)
+		_, _, err := p.intake.addRecord([]byte("record"), PriorityBulk, p.now)
 		require.NoError(t, err)
 		p.step()
 		p.receive(testParentID, update{batches: []logformat.Batch{p.pool.ownBatches[0].Batch}})

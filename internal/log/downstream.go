@@ -69,13 +69,13 @@ func (t *tree) handleFollowerReport(sender *peerState, m followerReport) {
 	t.sendTo(sender.ID, report)
 	if sender.follower = (followerLink{m, t.now}); m.isAttached && index < 0 {
 		d.followers = append(slices.Clip(d.followers), sender)
-		t.sendBacklog(sender.ID, m.committed)
+		t.sendBacklog(sender, m.committed)
 	}
 }
 
 // sendBacklog sends a new follower what it may have missed since its last parent failed.
-func (t *tree) sendBacklog(followerID, committed uint64) {
-	if committed+logformat.ClaimWindow < t.window.committed || t.pool.undecidedBytes > maxBacklogBytes || !t.checker.CanRelay() {
+func (t *tree) sendBacklog(follower *peerState, committed uint64) {
+	if committed+logformat.ClaimWindow < t.window.committed || t.pool.undecidedBytes > maxBacklogBytes || t.host.describePace().isCongested || !t.checker.CanRelay() {
 		return // It reads those entries from the store.
 	}
 	var backlog update
@@ -83,7 +83,7 @@ func (t *tree) sendBacklog(followerID, committed uint64) {
 	for position := committed + 1; position <= t.window.committed; position++ {
 		positions = append(positions, position)
 	}
-	t.relay.handleEntryRequest(followerID, entryRequest{positions})
+	t.relay.handleEntryRequest(follower, entryRequest{positions})
 	for _, batch := range t.pool.batches {
 		if isSubmitted := t.role.isFollower && (batch.isOwn || batch.isAdopted) && batch.claimCount == 0; !batch.isDecided && !isSubmitted || batch.isDecided && batch.target > t.window.committed {
 			backlog.batches = append(backlog.batches, batch.Batch)
@@ -95,7 +95,7 @@ func (t *tree) sendBacklog(followerID, committed uint64) {
 		}
 	}
 	for _, part := range splitUpdate(backlog) {
-		t.sendTo(followerID, part)
+		t.sendTo(follower.ID, part)
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 // executeEffects carries out the effects of one step without blocking.
 func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effects effects, peersByID map[uint64]*peerState) {
 	for _, request := range effects.claims {
-		group.Go(func() error { l.sendClaim(ctx, request); return nil })
+		ctx, cancel := l.startTransfer(ctx, request.entry.Position, len(*request.object))
+		group.Go(func() error { defer cancel(); l.sendClaim(ctx, request); return nil })
 	}
 	for _, check := range effects.checks.IdentityChecks {
 		group.Go(func() error { l.runIdentityCheck(ctx, check); return nil })
@@ -35,7 +36,8 @@ func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effect
 		l.hasDelivery.Notify()
 	}
 	for _, request := range effects.fetches {
-		group.Go(func() error { l.sendFetch(ctx, request); return nil })
+		ctx, cancel := l.startTransfer(ctx, request.Position, request.expectedBytes)
+		group.Go(func() error { defer cancel(); l.sendFetch(ctx, request); return nil })
 	}
 	for _, request := range effects.checks.Confirmations {
 		group.Go(func() error { l.runConfirmation(ctx, request); return nil })
@@ -75,8 +77,6 @@ func (l *Log) sendMulticast(m multicast) {
 
 func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
 	defer objectBuffers.Put(request.object)
-	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	sentAt := l.config.Scheduler.Now()
 	err := l.store.CreateEntry(ctx, request.entry.Position, *request.object)
 	result := claimResult{entry: request.entry, latency: l.config.Scheduler.Now() - sentAt, err: err}
@@ -84,8 +84,6 @@ func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
 }
 
 func (l *Log) sendFetch(ctx context.Context, request fetchRequest) {
-	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	result := fetchResult{fetchRequest: request}
 	if request.isPrefixOnly {
 		result.body, result.err = l.store.FetchPrefix(ctx, request.Position, maxFingerprintBytes)

@@ -35,6 +35,8 @@ type fetchRequest struct {
 	isPrefixOnly bool
 	// isUncounted means that the fetches of the slot omit the request.
 	isUncounted bool
+	// expectedBytes is the probable size of the response.
+	expectedBytes int
 }
 
 // fetchResult is the response to a GET.
@@ -100,7 +102,7 @@ func (p *protocol) computeFetchLimit() uint64 {
 
 // computeFetchTime returns when this member should next fetch s, at or below the frontier.
 func (p *protocol) computeFetchTime(s *slot) time.Duration {
-	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.tailReader.meanEntryBytes))
+	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.tailReader.meanEntryBytes)) + p.flow.getMargin()
 	switch {
 	case s.isOccupied && s.fetches.lastSentAt < s.fetchAt, s.isOccupied && s.fetches.count == 0:
 		return s.fetchAt
@@ -184,13 +186,16 @@ func (p *protocol) fetch(s *slot, isPrefixOnly bool) {
 func (p *protocol) sendFetch(s *slot, request fetchRequest) {
 	request.Fetch = p.checker.BeginFetch(s.position, s.isOccupied || s.position <= p.occupiedThrough)
 	request.isBeyondFrontier = s.position > p.frontier
+	if !request.isPrefixOnly {
+		request.expectedBytes = max(s.claimedBytes, int(p.growth.meanEntryBytes))
+	}
 	p.health.observeRequest(p.now)
 	p.counters.FetchCount++
 	p.effects.fetches = append(p.effects.fetches, request)
 }
 
 func (p *protocol) handleFetchResult(result fetchResult) {
-	p.health.observeResponse(&p.health.getLatency, result.latency, result.err)
+	p.health.observeResponse(&p.health.getLatency, result.latency, result.err, p.now)
 	if result.err == nil && !result.isPrefixOnly && result.decodeError == nil {
 		p.checker.CompareResponse(result.Position, result.entry.Checksum, "returned an entry")
 	}
@@ -203,6 +208,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		p.confirmedAt = p.now
 	}
 	if isVacant || result.err == nil && result.isPrefixOnly {
+		p.flow.store.ObserveProbe(result.SentAt)
 		p.health.roundTrip.observe(min(result.latency, 2*p.health.getLatency.getHedgeDelay()))
 	}
 	if result.isBeyondFrontier {

@@ -47,12 +47,13 @@ type peerState struct {
 
 	parent   parentLink
 	follower followerLink
+	flow     peerFlow
 }
 
 func newPeerState() *peerState {
 	return &peerState{
 		heardAt: distantPast, couldClaimAt: distantPast, referredAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast},
-		parent: parentLink{reportedAt: distantPast, askedAt: distantFuture},
+		parent: parentLink{reportedAt: distantPast, askedAt: distantFuture}, flow: peerFlow{receivedAt: distantPast},
 	}
 }
 

@@ -17,6 +17,7 @@ const (
 	// slowTransferRate, in bytes per second, extends the timeouts of large objects.
 	slowTransferRate = 20 << 20
 	maxSlowdown      = 32
+	minPunctualCount = 32
 	// idleSlowdownDecay applies at each heartbeat of a member that has left the races. It halves the slowdown in a second.
 	idleSlowdownDecay = 0.93
 )
@@ -68,6 +69,13 @@ type storeHealth struct {
 	losses   pacing.LossMeter
 	// slowdown stretches all pacing intervals after a 503. It is at least 1.
 	slowdown float64
+	// isQueued means that a long latency is due to this member's links, and would lengthen the timeouts long after the queue has gone.
+	isQueued bool
+	// resumedAt is the first answer after the store was last failing. That was a stall, and no lasting rise
+	// of its latency, if minPunctualCount answers had come in time before (wasStall). punctualCount have since.
+	resumedAt     time.Duration
+	wasStall      bool
+	punctualCount int
 	unansweredRequests
 }
 
@@ -85,10 +93,19 @@ func (r *unansweredRequests) observeRequest(now time.Duration) {
 }
 
 // observeResponse reports whether err is a definite answer.
-func (h *storeHealth) observeResponse(estimator *latencyEstimator, latency time.Duration, err error) bool {
+func (h *storeHealth) observeResponse(estimator *latencyEstimator, latency time.Duration, err error, now time.Duration) bool {
 	switch {
 	case err == nil, errors.Is(err, objectstore.ErrExists), errors.Is(err, objectstore.ErrNotFound):
-		estimator.observe(latency)
+		if h.isFailing(now) {
+			h.resumedAt, h.wasStall, h.punctualCount = now, h.punctualCount >= minPunctualCount, 0
+		}
+		isPunctual := latency <= estimator.getHedgeDelay()
+		if isPunctual || !h.isQueued && !h.spansStall(now-latency) {
+			estimator.observe(latency)
+		}
+		if isPunctual {
+			h.punctualCount++
+		}
 		h.unansweredCount = 0
 		h.slowdown = max(1, h.slowdown*0.97)
 		return true
@@ -98,13 +115,23 @@ func (h *storeHealth) observeResponse(estimator *latencyEstimator, latency time.
 	return false
 }
 
+// spansStall reports whether the latency of a request says nothing of later ones, because it has waited for the end of a stall.
+func (h *storeHealth) spansStall(sentAt time.Duration) bool {
+	return h.wasStall && sentAt < h.resumedAt
+}
+
 func (h *storeHealth) isFailing(now time.Duration) bool {
 	return h.isOverdue(h.unansweredRequests, now)
 }
 
 // isOverdue reports whether requests are too many and too old to be isolated losses.
 func (h *storeHealth) isOverdue(requests unansweredRequests, now time.Duration) bool {
-	return requests.unansweredCount >= 3 && now-requests.unansweredSince > 3*max(h.putLatency.getHedgeDelay(), initialLatency)
+	return requests.unansweredCount >= 3 && now-requests.unansweredSince > h.getStallDelay()
+}
+
+// getStallDelay returns the time without an answer that no hedge explains.
+func (h *storeHealth) getStallDelay() time.Duration {
+	return 3 * max(h.putLatency.getHedgeDelay(), initialLatency)
 }
 
 // isSilent also covers an idle member, which sends too few requests for isFailing.

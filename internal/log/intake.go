@@ -1,6 +1,7 @@
 package log
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -28,79 +29,144 @@ type Ticket struct {
 	Index    int
 }
 
+// Priority says whether a record waits for congested links. One that does not can overtake earlier records.
+type Priority int
+
+const (
+	// PriorityBulk waits for the flow.Window.
+	PriorityBulk Priority = iota
+	// PriorityLimited bypasses the window as long as such records take few bytes, so that a flood of them cannot fill the links.
+	PriorityLimited
+	// PriorityUrgent always bypasses it. The caller bounds the bytes of these records.
+	PriorityUrgent
+)
+
 type openBatch struct {
 	sequence  uint64
 	createdAt time.Duration
 	records   [][]byte
 	byteCount int
+	// isUrgent means that the batch is outside the window. Otherwise it counts there, and waits for it unless hasUrgentRecord.
+	isUrgent, hasUrgentRecord bool
+}
+
+// intakeLimits is what flow control allows as of the last step.
+type intakeLimits struct {
+	// batchBytes, unless zero, is the size at which a bulk batch closes.
+	batchBytes int
+	// isBulkHeld means that bulk records wait for the window or the links.
+	isBulkHeld bool
+	// bypassBytes is the size up to which the urgent queue takes records of PriorityLimited.
+	bypassBytes int
 }
 
 // intake collects records and barrier requests from concurrent callers until
 // the protocol can act on them.
 type intake struct {
-	mutex        sync.Mutex
-	batches      []*openBatch
-	byteCount    int
-	lastSequence uint64
+	mutex sync.Mutex
+	// urgent records bypass the flow.Window, and bulk records wait for it.
+	urgent, bulk batchQueue
+	intakeLimits
+	lastSequence, highestTakenSequence uint64
 	// sealedEpoch is the highest barrier epoch that takes no further reads.
 	sealedEpoch uint64
 	hasReaders  bool
 }
 
-// addRecord also reports whether the record is the only one waiting.
-func (in *intake) addRecord(record []byte, now time.Duration) (ticket Ticket, isFirst bool, err error) {
+// addRecord also reports whether the record is the only one in its queue.
+func (in *intake) addRecord(record []byte, priority Priority, now time.Duration) (ticket Ticket, isFirst bool, err error) {
 	if len(record) > logformat.MaxRecordBytes {
 		return Ticket{}, false, fmt.Errorf("record has %d bytes, above the limit of %d", len(record), logformat.MaxRecordBytes)
 	}
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	if in.byteCount+len(record) > maxIntakeBytes {
+	queue, batchBytes := &in.bulk, in.getBatchBytes()
+	// Without a backlog all records share one batch, which keeps their order and costs less.
+	hasBacklog := in.isBulkHeld || len(queue.batches) > 1 || len(queue.batches) == 1 && in.isClosed(queue.batches[0], batchBytes, now)
+	isUrgent := hasBacklog && (priority == PriorityUrgent || priority == PriorityLimited && in.urgent.byteCount < in.bypassBytes)
+	if isUrgent {
+		queue, batchBytes = &in.urgent, targetBatchBytes
+	}
+	if queue.byteCount+len(record) > maxIntakeBytes {
 		return Ticket{}, false, ErrOverloaded
 	}
-	isFirst = len(in.batches) == 0
-	if isFirst || in.batches[len(in.batches)-1].isFull(now) {
+	isFirst = len(queue.batches) == 0
+	if isFirst || in.isClosed(queue.batches[len(queue.batches)-1], batchBytes, now) {
 		in.lastSequence++
-		in.batches = append(in.batches, &openBatch{sequence: in.lastSequence, createdAt: now})
+		queue.batches = append(queue.batches, &openBatch{sequence: in.lastSequence, createdAt: now, isUrgent: isUrgent})
 	}
-	batch := in.batches[len(in.batches)-1]
+	batch := queue.batches[len(queue.batches)-1]
 	batch.records = append(batch.records, record)
 	batch.byteCount += len(record)
-	in.byteCount += len(record)
+	batch.hasUrgentRecord = batch.hasUrgentRecord || priority != PriorityBulk && !hasBacklog
+	queue.byteCount += len(record)
 	return Ticket{Sequence: batch.sequence, Index: len(batch.records) - 1}, isFirst, nil
 }
 
-// isFull also closes an old batch, because its records share one deadline.
-func (b *openBatch) isFull(now time.Duration) bool {
-	return b.byteCount >= targetBatchBytes || now-b.createdAt > RetryPeriod/20
+// getBatchBytes requires in.mutex.
+func (in *intake) getBatchBytes() int { return cmp.Or(in.batchBytes, targetBatchBytes) }
+
+// isClosed requires in.mutex. It also closes an old batch, because its records share one
+// deadline, and an overtaken one, because the Coverage of a sequence includes all lower ones.
+func (in *intake) isClosed(batch *openBatch, batchBytes int, now time.Duration) bool {
+	return batch.byteCount >= batchBytes || now-batch.createdAt > RetryPeriod/20 || batch.sequence < in.highestTakenSequence
 }
 
-// takeBatches removes the oldest batches that are still within RetryPeriod, up to
-// targetBatchBytes. One alone would fall behind when positions open more slowly
-// than batches close, as they do while the store throttles.
-func (in *intake) takeBatches(now time.Duration) (batches []*openBatch) {
+// takeBatches removes the oldest batches that are still within RetryPeriod: the urgent ones, and others until they reach maxBulkBytes.
+// One alone would fall behind when positions open more slowly than batches close, as they do while the store throttles.
+// No batch up to the sequence takenThrough remains.
+func (in *intake) takeBatches(maxBulkBytes int, now time.Duration) (batches []*openBatch, bulkBytes int, takenThrough uint64) {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	in.dropExpiredBatches(now)
-	for byteCount := 0; len(in.batches) > 0 && byteCount < targetBatchBytes; {
-		byteCount += in.batches[0].byteCount
-		batches = append(batches, in.removeOldestBatch())
+	if in.bulk.hasUrgentRecord() {
+		maxBulkBytes = max(maxBulkBytes, 1)
 	}
-	return batches
+	batches, bulkBytes = in.bulk.moveBatches(nil, maxBulkBytes, now)
+	batches, _ = in.urgent.moveBatches(batches, targetBatchBytes, now)
+	for _, batch := range batches {
+		in.highestTakenSequence = max(in.highestTakenSequence, batch.sequence)
+	}
+	takenThrough = in.lastSequence
+	for _, queue := range []*batchQueue{&in.urgent, &in.bulk} {
+		if len(queue.batches) > 0 {
+			takenThrough = min(takenThrough, queue.batches[0].sequence-1)
+		}
+	}
+	return batches, bulkBytes, takenThrough
 }
 
-func (in *intake) removeOldestBatch() *openBatch {
-	batch := in.batches[0]
-	in.batches[0] = nil
-	in.batches = in.batches[1:]
-	in.byteCount -= batch.byteCount
+// batchQueue holds the batches of one priority, the oldest first. byteCount is their total size.
+type batchQueue struct {
+	batches   []*openBatch
+	byteCount int
+}
+
+func (q *batchQueue) hasUrgentRecord() bool {
+	return len(q.batches) > 0 && q.batches[0].hasUrgentRecord
+}
+
+func (q *batchQueue) moveBatches(destination []*openBatch, maxBytes int, now time.Duration) (extended []*openBatch, byteCount int) {
+	q.dropExpiredBatches(now)
+	for len(q.batches) > 0 && byteCount < maxBytes {
+		byteCount += q.batches[0].byteCount
+		destination = append(destination, q.removeOldestBatch())
+	}
+	return destination, byteCount
+}
+
+func (q *batchQueue) removeOldestBatch() *openBatch {
+	batch := q.batches[0]
+	q.batches[0] = nil
+	q.batches = q.batches[1:]
+	q.byteCount -= batch.byteCount
 	return batch
 }
 
 // dropExpiredBatches keeps a write that waited out an outage from taking
 // effect long after its client gave up.
-func (in *intake) dropExpiredBatches(now time.Duration) {
-	for len(in.batches) > 0 && now-in.batches[0].createdAt > RetryPeriod {
-		in.removeOldestBatch()
+func (q *batchQueue) dropExpiredBatches(now time.Duration) {
+	for len(q.batches) > 0 && now-q.batches[0].createdAt > RetryPeriod {
+		q.removeOldestBatch()
 	}
 }
 
@@ -125,14 +191,24 @@ func (in *intake) sealEpoch() uint64 {
 	return in.sealedEpoch
 }
 
-// getDemand returns whether records are waiting, and the highest requested epoch.
-func (in *intake) getDemand(now time.Duration) (hasRecords bool, requestedEpoch uint64) {
+// demand is what waits in the intake. requestedEpoch is the highest barrier epoch.
+type demand struct {
+	hasUrgentRecords, hasBulkRecords bool
+	requestedEpoch                   uint64
+}
+
+// pollDemand also sets the limits for further records.
+func (in *intake) pollDemand(limits intakeLimits, now time.Duration) demand {
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	in.dropExpiredBatches(now)
-	requestedEpoch = in.sealedEpoch
-	if in.hasReaders {
-		requestedEpoch++
+	in.intakeLimits = limits
+	in.urgent.dropExpiredBatches(now)
+	in.bulk.dropExpiredBatches(now)
+	waiting := demand{
+		hasUrgentRecords: len(in.urgent.batches) > 0 || in.bulk.hasUrgentRecord(), hasBulkRecords: len(in.bulk.batches) > 0, requestedEpoch: in.sealedEpoch,
 	}
-	return len(in.batches) > 0, requestedEpoch
+	if in.hasReaders {
+		waiting.requestedEpoch++
+	}
+	return waiting
 }

@@ -26,8 +26,9 @@ type Log struct {
 	namesPredecessors atomic.Bool
 	confirmsAtOrigin  atomic.Bool
 	timelines         timelineRecorder
-	// pinHolders and reportedCoverage belong to the protocol's task.
+	// pinHolders, transfers and reportedCoverage belong to the protocol's task.
 	pinHolders       map[uint64]pinHolder
+	transfers        []transfer
 	reportedCoverage Coverage
 
 	mutex     sync.Mutex
@@ -57,7 +58,12 @@ func New(config Config) *Log {
 // Append takes ownership of record, and proposes it until it commits or
 // RetryPeriod has passed. The record's batch appears in a Delivery if it commits.
 func (l *Log) Append(record []byte) (Ticket, error) {
-	ticket, isFirst, err := l.intake.addRecord(record, l.config.Scheduler.Now())
+	return l.AppendWithPriority(record, PriorityBulk)
+}
+
+// AppendWithPriority is Append for a record that may have to bypass congested links, such as a lease renewal.
+func (l *Log) AppendWithPriority(record []byte, priority Priority) (Ticket, error) {
+	ticket, isFirst, err := l.intake.addRecord(record, priority, l.config.Scheduler.Now())
 	if isFirst {
 		l.hasInput.Notify()
 	}
@@ -179,6 +185,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 			}
 			return p.failure
 		}
+		l.cancelObsoleteTransfers(p)
 		l.mutex.Lock()
 		l.status = p.getStatus()
 		l.mutex.Unlock()

@@ -3,6 +3,7 @@ package log
 import (
 	"errors"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
@@ -29,7 +30,10 @@ func (p *protocol) observeClaimResponse(result claimResult) (isAnswer bool) {
 		s.isRejected = true
 		return false
 	}
-	return health.observeResponse(&health.putLatency, result.latency, result.err)
+	if isAnswer = health.observeResponse(&health.putLatency, result.latency, result.err, p.now); isAnswer && p.now-result.latency >= health.resumedAt {
+		p.flow.store.ObserveUpload(logformat.EstimateEncodedBytes(result.entry.Batches), result.latency, p.now)
+	}
+	return isAnswer
 }
 
 // observeRace takes s, which has just been decided.

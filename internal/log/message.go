@@ -220,6 +220,8 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = readLinkMessage(r, kind)
 	case kindFollowerReport, kindParentReport, kindSubmission, kindOpening, kindUpdate:
 		decoded = readTreeMessage(r, kind)
+	case kindLinkMark, kindMarkAcknowledgement, kindQueueReport:
+		decoded = readFlowMessage(r, kind)
 	default:
 		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
 	}

@@ -66,7 +66,7 @@ func (p *protocol) openPosition(hasDemand bool, requestedEpoch uint64) {
 		p.openScheduledPosition(requestedEpoch)
 		return
 	}
-	if p.frontier >= limit || !hasDemand && !p.hasBatchToRepropose() || !p.isDue(p.opener.pacedUntil) {
+	if p.frontier >= limit || p.isPrefixStalled() || !hasDemand && !p.hasBatchToRepropose() || !p.isDue(p.opener.pacedUntil) {
 		return
 	}
 	if plan := &p.budget.plan; p.frontier > p.committed && plan.OverlapInterval > plan.Interval && !p.isDue(p.opener.lastOpenAt+plan.OverlapInterval) {
@@ -107,13 +107,13 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 	// Racers carry a late batch forward by themselves, so it is sent again only
 	// once it has needed another position for so long that they probably never received it.
 	for _, batch := range p.pool.ownBatches {
-		if p.now-batch.sentAt > p.health.putLatency.getHedgeDelay() && p.needsReproposal(batch) &&
+		if p.now-batch.sentAt > p.getReproposalDelay() && p.needsReproposal(batch) &&
 			logformat.EstimateEncodedBytes(batches) < targetEntryBytes {
 			batch.target, batch.sentAt = target, p.now
 			batches = append(batches, batch.Batch)
 		}
 	}
-	waiting := p.intake.takeBatches(p.now)
+	waiting := p.takeBatches()
 	// A candidate needs a token of this member's own.
 	if p.prefersFingerprints() || len(waiting) == 0 && p.barriers.needsToken(requestedEpoch) {
 		waiting = append(waiting, p.createToken())
@@ -123,7 +123,37 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 	}
 	batches = p.tree.adoptSubmissions(batches, target)
 	p.group.self.proposedThrough = target
+	if p.flow.own.IsCongested() && logformat.EstimateEncodedBytes(batches) > maxControlBytes {
+		// The opening, the tokens and the urgent records overtake the bulk data.
+		var small []logformat.Batch
+		small, batches = splitSmallBatches(batches)
+		p.group.broadcast(proposal{target: target, batches: small})
+	}
 	p.group.broadcast(proposal{target: target, batches: batches})
+}
+
+// splitSmallBatches selects batches that fit into one control message.
+func splitSmallBatches(batches []logformat.Batch) (small, others []logformat.Batch) {
+	for _, batch := range batches {
+		if small = append(small, batch); logformat.EstimateEncodedBytes(small) > maxControlBytes {
+			small, others = small[:len(small)-1], append(others, batch)
+		}
+	}
+	return small, others
+}
+
+// getReproposalDelay returns how long after its proposal a batch that no racer claims is presumed lost.
+func (p *protocol) getReproposalDelay() time.Duration {
+	return p.health.putLatency.getHedgeDelay() + 2*max(p.flow.getMargin(), p.flow.own.GetDelay())
+}
+
+// takeBatches removes the urgent batches from the intake, and those that fit into the window.
+func (p *protocol) takeBatches() []*openBatch {
+	batches, bulkBytes, takenThrough := p.intake.takeBatches(min(p.computeSendableBytes(), targetBatchBytes), p.now)
+	if p.cutThrough = takenThrough; bulkBytes > 0 {
+		p.flow.window.ObserveSend(bulkBytes, p.now)
+	}
+	return batches
 }
 
 // cutBatch pools open, which is also a barrier token for the reads that wait.
@@ -137,17 +167,17 @@ func (p *protocol) cutBatch(open *openBatch, target uint64) *pooledBatch {
 		Payload:   p.payloadEncoder.EncodePayload(open.records, p.random.Uint64()),
 	}
 	if len(open.records) > 0 {
-		p.lastCutSequence = open.sequence
 		p.checker.ObserveOwnBatch(batch.Batch)
 		p.budget.writes.recordCount += len(open.records)
 	}
+	batch.recordBytes, batch.isUrgent = open.byteCount, open.isUrgent
 	p.addToPool(batch)
 	return batch
 }
 
 // cutWaitingBatches cuts the records that wait, and no token.
 func (p *protocol) cutWaitingBatches(target uint64) (batches []logformat.Batch) {
-	for _, open := range p.intake.takeBatches(p.now) {
+	for _, open := range p.takeBatches() {
 		batches = append(batches, p.cutBatch(open, target).Batch)
 	}
 	return batches

@@ -21,7 +21,7 @@ func (p *protocol) createToken() *openBatch {
 // would skip its next batches as duplicates.
 func (p *protocol) checkOwnership(stored logformat.Batch, pooled *pooledBatch) bool {
 	isOwn := pooled.isOwn && bytes.Equal(stored.Payload, pooled.Payload)
-	isUncut := len(stored.Payload) > 0 && stored.ID.Sequence > p.lastCutSequence
+	isUncut := len(stored.Payload) > 0 && stored.ID.Sequence > p.cutThrough
 	if stored.ID.Incarnation == p.incarnation && !isOwn && (pooled.isOwn || isUncut) {
 		p.incarnation = p.random.Uint64()
 	}

@@ -25,7 +25,7 @@ func newProcessCopy(randomSeed uint64) *protocol {
 // claimFirstPosition proposes records beside a waiting read, and returns the claim.
 func claimFirstPosition(t *testing.T, p *protocol, records ...string) claimRequest {
 	for _, record := range records {
-		_, _, err := p.intake.addRecord([]byte(record), 0)
+		_, _, err := p.intake.addRecord([]byte(record), PriorityBulk, 0)
 		require.NoError(t, err)
 	}
 	epoch, _ := p.intake.addReader()

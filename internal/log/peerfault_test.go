@@ -29,6 +29,8 @@ type faultyTransport struct {
 	config  Config
 }
 
+func (t faultyTransport) SendBulk(receiverID uint64, data []byte) { t.Send(receiverID, data) }
+
 func (t faultyTransport) Send(receiverID uint64, data []byte) {
 	c := t.cluster
 	if c.onSend != nil {

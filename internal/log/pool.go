@@ -33,11 +33,19 @@ type pooledBatch struct {
 	cutAt, sentAt    time.Duration
 	submissionCount  int
 	barrierEpoch     uint64
+	// recordBytes is the size of the records until the batch commits. They occupy this member's flow.Window unless isUrgent.
+	recordBytes int
+	isUrgent    bool
 }
 
 // isPending reports whether the batch should still be brought into the log.
 func (b *pooledBatch) isPending(now time.Duration) bool {
 	return !b.isDecided && !b.isPassive && now-b.createdAt < RetryPeriod
+}
+
+// isUncommitted reports whether the batch is pending, or waits in an entry above committed.
+func (b *pooledBatch) isUncommitted(committed uint64, now time.Duration) bool {
+	return b.isPending(now) || b.isDecided && b.target > committed
 }
 
 // batchPool holds recent batches in arrival order.

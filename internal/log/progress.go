@@ -80,7 +80,7 @@ func (p *protocol) observeCommit(s *slot) {
 	}
 	oldestCreatedAt := distantFuture
 	for _, batch := range p.pool.ownBatches {
-		if batch.isOwn && len(batch.Payload) > 0 && (batch.isPending(p.now) || batch.isDecided && batch.target > p.committed) {
+		if batch.isOwn && len(batch.Payload) > 0 && batch.isUncommitted(p.committed, p.now) {
 			oldestCreatedAt = min(oldestCreatedAt, batch.createdAt)
 		}
 	}

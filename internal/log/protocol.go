@@ -51,8 +51,8 @@ type protocol struct {
 	intake    *intake
 	// incarnation distinguishes this Log's batches from all others.
 	incarnation uint64
-	// lastCutSequence belongs to the newest batch with a payload.
-	lastCutSequence uint64
+	// No batch with a sequence up to cutThrough waits in the intake. Urgent batches above it may have been cut too.
+	cutThrough uint64
 
 	logTime int64
 	// decidedBytes is the size of the entries in slots.
@@ -74,6 +74,7 @@ type protocol struct {
 	barriers   barriers
 	relay      relay
 	writes     writeProgress
+	flow       flowControl
 
 	assemblyBuffer []byte
 	payloadEncoder logformat.PayloadEncoder
@@ -92,7 +93,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		window:      window{committed: config.Position, occupiedThrough: config.Position, frontier: config.Position, slots: map[uint64]*slot{}},
 		confirmedAt: distantPast,
 		pool:        batchPool{byID: map[logformat.BatchID]*pooledBatch{}},
-		health:      storeHealth{slowdown: 1},
+		health:      storeHealth{slowdown: 1, resumedAt: distantPast},
 		contention:  newContention(),
 		opener:      opener{lastOpenAt: distantPast, pacedUntil: distantPast},
 		tailReader:  tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast}},
@@ -111,6 +112,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		stepContext: &p.stepContext, host: p, window: &p.window, checker: p.checker, group: p.group, pool: &p.pool, relay: &p.relay, reads: &p.barriers,
 		fixedFanOut: tuning.FanOut,
 	}
+	p.flow = flowControl{stepContext: &p.stepContext, group: p.group, tree: &p.tree, health: &p.health, sampledAt: distantPast}
 	p.updatePlan()
 	return p
 }
@@ -122,12 +124,14 @@ func (p *protocol) step() effects {
 	p.growth.update(p.now)
 	p.barriers.releaseBarriers()
 	p.runChecks()
+	p.updateFlowControl()
 	p.updateGroup()
 	p.updateSchedule()
 
-	hasRecords, requestedEpoch := p.intake.getDemand(p.now)
-	p.writes.trackWrites(hasRecords)
-	if hasDemand := hasRecords || p.needsWriteProbe() || p.tree.hasSubmissions(); p.tree.isFollower() {
+	waiting := p.intake.pollDemand(p.computeIntakeLimits(), p.now)
+	requestedEpoch := waiting.requestedEpoch
+	p.writes.trackWrites(waiting.hasUrgentRecords || waiting.hasBulkRecords)
+	if hasDemand := p.hasSendableRecords(waiting) || p.needsWriteProbe() || p.tree.hasSubmissions(); p.tree.isFollower() {
 		p.tree.submitBatches(hasDemand)
 	} else {
 		p.openPosition(hasDemand, requestedEpoch)
@@ -232,6 +236,7 @@ func (p *protocol) commitPrefix() {
 		p.committed = s.position
 		p.checker.Commit(s.entry)
 		p.observeCommit(s)
+		p.releaseWindow(s)
 		p.logTime = max(p.logTime, s.entry.Timestamp)
 		p.growth.observeEntry(s.entry)
 		p.relay.addEntry(*s.entry)

@@ -62,18 +62,19 @@ func (r *relay) requestEntries(peerID, peerCommitted uint64) {
 	}
 }
 
-func (r *relay) handleEntryRequest(senderID uint64, m entryRequest) {
+func (r *relay) handleEntryRequest(sender *peerState, m entryRequest) {
 	if !r.checker.CanRelay() {
 		return
 	}
-	entries, byteCount := r.entries, 0
+	entries, byteCount, maxBytes := r.entries, 0, min(sender.flow.GetRepairBytes(r.now), targetBatchBytes)
 	for _, position := range m.positions {
-		if position <= r.window.committed && r.window.committed-position < uint64(len(entries)) && byteCount < targetBatchBytes {
+		if position <= r.window.committed && r.window.committed-position < uint64(len(entries)) && byteCount < maxBytes {
 			object := logformat.EncodeEntry(entries[position-entries[0].Position], r.clusterID)
 			byteCount += len(object)
-			r.sendTo(senderID, entryResponse{position, object})
+			r.sendTo(sender.ID, entryResponse{position, object})
 		}
 	}
+	sender.flow.ObserveRepair(byteCount, r.now)
 }
 
 func (p *protocol) handleEntryResponse(m entryResponse) {

@@ -44,7 +44,7 @@ func (p *protocol) requestMissingBatches(s *slot) {
 		if len(request.batchIDs) == 0 {
 			continue
 		}
-		if !p.isDue(max(notice.receivedAt, r.requestedAt) + pacing.ComputeRepairDelay(p.group.usualDelay)) {
+		if !p.isDue(max(notice.receivedAt, r.requestedAt) + pacing.ComputeRepairDelay(p.group.usualDelay) + p.flow.getMargin()) {
 			return
 		}
 		r.requestCount, r.requestedAt = r.requestCount+1, p.now
@@ -54,7 +54,11 @@ func (p *protocol) requestMissingBatches(s *slot) {
 
 // handleBatchRequest never returns a batch to the member ID that proposed it,
 // because a fingerprint is unique only while no copy of a process has its tokens (see candidate).
-func (p *protocol) handleBatchRequest(senderID uint64, m batchRequest) {
+func (p *protocol) handleBatchRequest(sender *peerState, m batchRequest) {
+	if p.flow.own.IsCongested() || sender.flow.GetRepairBytes(p.now) == 0 {
+		return // The batches are probably queued. Otherwise the peer reads the entry from the store.
+	}
+	senderID := sender.ID
 	response, byteCount := batchResponse{position: m.position}, 0
 	for _, id := range m.batchIDs {
 		if batch := p.pool.byID[id]; batch != nil && batch.hasOrigin && batch.originID != senderID && byteCount < targetEntryBytes {
@@ -63,6 +67,7 @@ func (p *protocol) handleBatchRequest(senderID uint64, m batchRequest) {
 		}
 	}
 	if len(response.batches) > 0 {
+		sender.flow.ObserveRepair(byteCount, p.now)
 		p.sendTo(senderID, response)
 	}
 }

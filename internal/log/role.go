@@ -42,7 +42,9 @@ type role struct {
 // role or a parent includes it, because such a change sends batches again and lengthens the queues.
 func (t *tree) getQueueDelay() time.Duration {
 	const queuedEntryCount, maxQueueDelay = 8, 3 * time.Second
-	return min(estimateTransferTime(max(t.pool.undecidedBytes, queuedEntryCount*int(t.host.describePace().meanEntryBytes))), maxQueueDelay)
+	// The measurement cannot show the queue that the change itself would cause.
+	pace := t.host.describePace()
+	return min(max(pace.queueMargin, estimateTransferTime(max(t.pool.undecidedBytes, queuedEntryCount*int(pace.meanEntryBytes)))), maxQueueDelay)
 }
 
 // listCore returns the members of the group that can be parents, this one first.

@@ -9,6 +9,9 @@ import (
 // so that a route replaces a failed link before the group splits.
 const linkTimeout = 350 * time.Millisecond
 
+// maxControlBytes is the size above which a message with batches is bulk data.
+const maxControlBytes = 2 << 10
+
 // link is the state of the connection with one peer. A member that a peer does
 // not hear sends to it through a third member, so that the two stay in one group.
 type link struct {
@@ -75,6 +78,10 @@ func (p *protocol) receive(senderID uint64, received message) {
 	if sender == nil {
 		return
 	}
+	if p.now-sender.flow.receivedAt > linkTimeout {
+		sender.flow.DiscardMarks()
+	}
+	sender.flow.receivedAt = p.now
 	switch m := received.(type) {
 	case forwardRequest:
 		if p.group.findPeer(m.receiverID) != nil {
@@ -95,13 +102,37 @@ func (p *protocol) receive(senderID uint64, received message) {
 
 // sendMessage sends m, which is encoded as data, by the route to receiver.
 func (l *Log) sendMessage(receiver *peerState, m message, data []byte) {
-	_, isForwarded := m.(forwarded)
-	isRouted := receiver.link.via != nil && !isForwarded
+	isRouted, isDirect := receiver.link.via != nil, receiver.link.via == nil
+	isBulk := len(data) > maxControlBytes
+	switch m := m.(type) {
+	case linkReport:
+		isDirect, isBulk = true, false // Reports take both paths, to show when the direct link works again.
+	case forwarded:
+		isRouted, isDirect = false, true
+	case linkMark:
+		isRouted, isDirect, isBulk = false, true, !m.isPing
+	case update:
+		isBulk = true // Its announcements are of no use before the batches of earlier updates.
+	case claimNotice, candidate, announcement:
+		isBulk = false
+	}
 	if isRouted {
-		l.config.Transport.Send(receiver.link.via.ID, encodeMessage(forwardRequest{receiver.ID, data}))
+		l.transmit(receiver.link.via, encodeMessage(forwardRequest{receiver.ID, data}), isBulk)
 	}
-	// Reports take both paths, to show when the direct link works again.
-	if _, isReport := m.(linkReport); isReport || !isRouted {
+	if isDirect {
+		l.transmit(receiver, data, isBulk)
+	}
+}
+
+// transmit drops bulk data for a full link. The receiver reads those entries from the store, at its own pace.
+func (l *Log) transmit(receiver *peerState, data []byte, isBulk bool) {
+	switch {
+	case !isBulk:
 		l.config.Transport.Send(receiver.ID, data)
+	case len(data) <= maxControlBytes || !receiver.flow.isFull:
+		l.config.Transport.SendBulk(receiver.ID, data)
+	default:
+		return
 	}
+	receiver.flow.ObserveSend(len(data))
 }

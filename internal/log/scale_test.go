@@ -32,6 +32,8 @@ type meteredTransport struct {
 	config Config
 }
 
+func (t meteredTransport) SendBulk(receiverID uint64, data []byte) { t.Send(receiverID, data) }
+
 func (t meteredTransport) Send(receiverID uint64, data []byte) {
 	if receiverID%3 != t.config.MemberID%3 {
 		t.meter.crossZoneBytes += len(data)

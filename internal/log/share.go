@@ -43,7 +43,7 @@ func (p *protocol) describePace() pace {
 	return pace{
 		highestOpen: p.opener.highestOpen, nextOpenAt: p.opener.pacedUntil, interval: p.budget.plan.Interval, probeSlowdown: p.budget.plan.ProbeSlowdown,
 		putP5: p.health.putLatency.p5, putHedgeDelay: p.health.putLatency.getHedgeDelay(), writeCommittedAt: p.writes.committedAt,
-		growthRate: p.growth.bytesPerSecond, meanEntryBytes: p.growth.meanEntryBytes,
+		growthRate: p.growth.bytesPerSecond, meanEntryBytes: p.growth.meanEntryBytes, queueMargin: p.flow.getMargin(), isCongested: p.flow.own.IsCongested(),
 	}
 }
 
@@ -58,14 +58,14 @@ func (p *protocol) updateCore() {
 	p.updatePlan()
 	isThrottledAlone := p.budget.plan.IsThrottledAlone(p.health.slowdown)
 	if p.now >= p.group.nextHeartbeatAt {
-		p.group.updateStragglerStatus(&p.health.roundTrip, p.growth.hasLargeEntries(), p.hasLoad())
+		p.group.updateStragglerStatus(&p.health.roundTrip, p.growth.hasLargeEntries(), p.hasLoad() && !p.flow.shared.IsCongested())
 		if isThrottledAlone {
 			// The member sends too few requests to learn from them that throttling has ended.
 			p.health.slowdown *= idleSlowdownDecay
 		}
 	}
 	hasClaimingPeer := slices.ContainsFunc(p.group.members[1:], func(peer *peerState) bool { return peer.canClaim })
-	canClaim := !p.group.isStraggler && (!p.group.isLate() || !hasClaimingPeer) && !isThrottledAlone && p.isFitToClaim()
+	canClaim := !p.group.isStraggler && (!p.group.isLate() || !hasClaimingPeer || p.flow.shared.IsCongested()) && !isThrottledAlone && p.isFitToClaim()
 	if canClaim == p.group.self.canClaim && !p.isDue(p.group.nextHeartbeatAt) {
 		return
 	}
@@ -107,6 +107,8 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		}
 	case update:
 		p.handleUpdate(m)
+	case linkMark, markAcknowledgement, queueReport:
+		p.flow.handleMessage(sender, m)
 	case checkRequest:
 		p.checker.HandleCheckRequest(m.position, m.isConflict)
 	case probeOffer, offerReply, proofRequest, proofResponse:
@@ -116,7 +118,7 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 	case identityRequest:
 		p.handleIdentityRequest(m)
 	case entryRequest:
-		p.relay.handleEntryRequest(senderID, m)
+		p.relay.handleEntryRequest(sender, m)
 	case entryResponse:
 		p.handleEntryResponse(m)
 	default:
@@ -146,7 +148,7 @@ func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 			s.repair.notices = append(s.repair.notices, receivedNotice{sender.ID, m.batchIDs, p.now})
 		}
 	case batchRequest:
-		p.handleBatchRequest(sender.ID, m)
+		p.handleBatchRequest(sender, m)
 	case batchResponse:
 		p.handleBatchResponse(m)
 	case linkReport:
@@ -183,7 +185,7 @@ func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 // position that a peer has committed.
 func (p *protocol) getAnnouncementDelay(s *slot) time.Duration {
 	if s.isOpen {
-		return announcementDelay
+		return announcementDelay + p.flow.getMargin()
 	}
 	return 0
 }
@@ -200,7 +202,7 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 	for _, batch := range m.batches {
 		switch pooled := p.pool.byID[batch.ID]; {
 		case pooled == nil:
-			p.addToPool(&pooledBatch{Batch: batch, target: m.target, createdAt: p.now, hasOrigin: true, originID: sender.ID})
+			p.addToPool(&pooledBatch{Batch: batch, target: p.findTarget(batch.ID, m.target), createdAt: p.now, hasOrigin: true, originID: sender.ID})
 		case pooled.isPassive:
 			pooled.Batch, pooled.target, pooled.isPassive, pooled.hasOrigin, pooled.originID = batch, m.target, false, true, sender.ID
 		case p.needsReproposal(pooled):
@@ -208,6 +210,16 @@ func (p *protocol) handleProposal(sender *peerState, m proposal) {
 		}
 	}
 	p.assembleEntries()
+}
+
+// findTarget returns the position at which a batch that was proposed for target is expected. Claim notices can overtake it.
+func (p *protocol) findTarget(id logformat.BatchID, target uint64) uint64 {
+	for position := max(target, p.committed+1); position <= min(p.frontier, p.committed+logformat.ClaimWindow); position++ {
+		if s := p.slots[position]; s.willCommit(id) && (s.announcement != nil || len(s.claimedBatchIDs) > 0) {
+			return position
+		}
+	}
+	return target
 }
 
 func (p *protocol) handleUpdate(m update) {
@@ -251,7 +263,7 @@ func (p *protocol) handleAnnouncement(m announcement) {
 	if s := p.getSlot(m.position); s != nil && s.entry == nil {
 		s.announcement = &m
 		p.frontier = max(p.frontier, m.position)
-		p.markOccupied(s, announcementDelay)
+		p.markOccupied(s, announcementDelay+p.flow.getMargin())
 		p.assembleEntry(s)
 	}
 }

@@ -12,9 +12,14 @@ type attempts struct {
 	count         int
 	inFlightCount int
 	lastSentAt    time.Duration
+	// busySince is when inFlightCount last rose from zero.
+	busySince time.Duration
 }
 
 func (a *attempts) observeRequest(now time.Duration) {
+	if a.inFlightCount == 0 {
+		a.busySince = now
+	}
 	a.count++
 	a.inFlightCount++
 	a.lastSentAt = now
@@ -55,6 +60,8 @@ type slot struct {
 	claimedBytes    int
 	candidates      []candidate
 	repair          repair
+	// uploadBytes is the size of this member's last claim.
+	uploadBytes int
 	// ownChecksums are those of this member's claims.
 	ownChecksums []uint32
 	// firstClaimTimestamp is the entry timestamp of this member's first claim.

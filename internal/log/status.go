@@ -15,6 +15,8 @@ type Counters struct {
 	ScheduledCount uint64
 	// FetchCount GETs were sent, probes included.
 	FetchCount uint64
+	// CancelledTransferCount PUTs and GETs were cancelled on congested links, because their positions were decided.
+	CancelledTransferCount uint64
 	// SharedProofCount proofs for this member's reads came from a prober.
 	SharedProofCount uint64
 	// The member left the core CoreExitCount times, returned CoreEntryCount times, and attached to a parent ParentChangeCount times.
@@ -48,6 +50,9 @@ type Status struct {
 	// IsPutFailing means that the store does not answer this member's own
 	// claims. Its writes may still commit through its peers.
 	IsPutFailing bool
+	// QueueDelay is how long bulk data waits on the links that limit this member. WindowBytes bounds its uncommitted records.
+	QueueDelay  time.Duration
+	WindowBytes int
 }
 
 // GetWriteStall returns how long this member has been unable to get a write committed.
@@ -60,6 +65,7 @@ func (p *protocol) getStatus() Status {
 	return Status{
 		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, ConfirmedAt: p.confirmedAt,
 		GroupSize: p.tree.countGroupMembers(), IsFollower: p.tree.isFollower(), FollowerCount: p.tree.countFollowers(),
+		QueueDelay: p.flow.own.GetDelay(), WindowBytes: p.flow.window.GetSize(),
 		VacantPosition: vacantPosition, VacantAt: vacantAt,
 		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.writes.isPutFailing(),
 	}

@@ -64,7 +64,7 @@ type timelineRecorder struct {
 func (r *timelineRecorder) observeStep(p *protocol, delivery Delivery) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.batches.markSentThrough(p.lastCutSequence, p.now)
+	r.batches.markSentThrough(p.cutThrough, p.now)
 	for _, batch := range p.pool.ownBatches {
 		if batch.isOwn && len(batch.Payload) > 0 && batch.claimCount > 0 {
 			r.batches.find(batch.ID.Sequence).markReachedStore(p.now)

@@ -23,7 +23,7 @@ func TestTimelinesKeepFirstTimeOfEachStep(t *testing.T) {
 		require.True(t, isKnown)
 		require.Equal(t, []time.Duration{10, 20, 30}, []time.Duration{timeline.SentAt, timeline.ReachedStoreAt, timeline.DeliveredAt})
 	}
-	p.pool.ownBatches, p.lastCutSequence, p.barriers.sealedEpoch = []*pooledBatch{pooled}, 1, 2
+	p.pool.ownBatches, p.cutThrough, p.barriers.sealedEpoch = []*pooledBatch{pooled}, 1, 2
 	observeTwice(10, Delivery{})
 	pooled.claimCount, p.barriers.provenEpoch = 1, 2
 	observeTwice(20, Delivery{})
@@ -34,7 +34,7 @@ func TestTimelinesKeepFirstTimeOfEachStep(t *testing.T) {
 	requireTimes(l.GetBarrierTimeline(1))
 	requireTimes(l.GetBarrierTimeline(2))
 
-	p.lastCutSequence += timelineCount
+	p.cutThrough += timelineCount
 	observeTwice(40, Delivery{})
 	_, isKnown = l.GetBatchTimeline(1)
 	require.False(t, isKnown, "a later batch has taken its entry in the ring")

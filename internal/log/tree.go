@@ -60,6 +60,9 @@ type pace struct {
 	writeCommittedAt     time.Duration
 	// growthRate is in bytes per second.
 	growthRate, meanEntryBytes float64
+	// queueMargin is from flowControl.getMargin.
+	queueMargin time.Duration
+	isCongested bool
 }
 
 func (t *tree) checkInvariants() {

@@ -139,7 +139,7 @@ func newFollower(t *testing.T) *protocol {
 func TestFollowerSubmitsAlthoughOpeningsComeEarly(t *testing.T) {
 	p := newFollower(t)
 	p.receive(testParentID, opening{position: 1, cutDelay: 20 * time.Millisecond})
-	_, _, err := p.intake.addRecord([]byte("record"), p.now)
+	_, _, err := p.intake.addRecord([]byte("record"), PriorityBulk, p.now)
 	require.NoError(t, err)
 	hasSubmission := func() bool {
 		return slices.ContainsFunc(p.step().unicasts, func(u unicast) bool { _, isSubmission := u.message.(submission); return isSubmission })

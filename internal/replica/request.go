@@ -37,9 +37,10 @@ func (r *Replica) Propose(ctx context.Context, proposal command.Command) (state.
 func (r *Replica) StartProposal(proposal command.Command) (pending Pending, index int, err error) {
 	r.clocks.attachReading(&proposal)
 	record := command.Encode(proposal)
+	priority := selectPriority(&proposal, len(record))
 	var ticket log.Ticket
 	pending, err = r.writes.join(func() (sequence uint64, err error) {
-		ticket, err = r.log.Append(record)
+		ticket, err = r.log.AppendWithPriority(record, priority)
 		return ticket.Sequence, err
 	})
 	if errors.Is(err, log.ErrOverloaded) {

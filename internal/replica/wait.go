@@ -67,9 +67,13 @@ func (q *waitQueue) join(start func() (key uint64, err error)) (Pending, error) 
 	if err != nil {
 		return nil, err
 	}
-	if last := len(q.groups) - 1; last < 0 || q.groups[last].key != key || now-q.groups[last].createdAt > timeoutCheckInterval {
-		q.groups = append(q.groups, &waitGroup{queue: q, createdAt: now, key: key, done: q.scheduler.NewLatch()})
+	// Calls alternate between the open batches of the log's two priorities.
+	for _, group := range q.groups[max(len(q.groups)-2, 0):] {
+		if group.key == key && now-group.createdAt <= timeoutCheckInterval {
+			return group, nil
+		}
 	}
+	q.groups = append(q.groups, &waitGroup{queue: q, createdAt: now, key: key, done: q.scheduler.NewLatch()})
 	return q.groups[len(q.groups)-1], nil
 }
 

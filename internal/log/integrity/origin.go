@@ -70,11 +70,12 @@ func (c *Checker) RequireCoverage(position uint64) {
 	c.origin.needed.Position = max(c.origin.needed.Position, position)
 }
 
-// ObserveOwnBatch takes each batch with a payload that this member cuts, in order.
+// ObserveOwnBatch takes each batch with a payload that this member cuts. One may overtake
+// batches with lower sequences, which must then take no further records, because its proof covers them.
 func (c *Checker) ObserveOwnBatch(batch logformat.Batch) {
 	reference, hasNonce := batch.GetReference()
-	c.assert(hasNonce && batch.ID.Sequence > c.origin.cutSequence, "own batches have a nonce and ascending sequences")
-	c.origin.cutSequence = batch.ID.Sequence
+	c.assert(hasNonce, "own batches have a nonce")
+	c.origin.cutSequence = max(c.origin.cutSequence, batch.ID.Sequence)
 	c.addOwnReference(reference)
 }
 

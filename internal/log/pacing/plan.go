@@ -17,6 +17,11 @@ const (
 	// maxUploadRate bounds the bytes per second that all racers send together.
 	maxUploadRate = 96 << 20
 
+	// congestedInterval lets a claim notice cross two full links before the next claim, which would otherwise repeat its batches.
+	congestedInterval = 50 * time.Millisecond
+	// The interval grows with the queues, up to maxCongestedInterval, because each position has messages and requests of its own.
+	maxCongestedInterval = 400 * time.Millisecond
+
 	// openingShare of the PUT budget pays for the racers' first claims. The rest is
 	// for pins, checkpoints and the few retries of a healthy cluster.
 	openingShare = 0.94
@@ -75,6 +80,10 @@ type Snapshot struct {
 	PutLatency, PutSpread time.Duration
 	// IsRacingObstructed is from LossMeter.IsObstructed.
 	IsRacingObstructed bool
+	// IsCongested means that bulk data queues on the links that limit the group.
+	IsCongested bool
+	// QueueDelay is how long it waits there.
+	QueueDelay time.Duration
 	// PeerDelay is from ComputeUsualDelay.
 	PeerDelay time.Duration
 	// GrowthRate is the log's growth in bytes per second.
@@ -194,6 +203,10 @@ func (s Snapshot) ComputePlan() Plan {
 		plan.PollSpacing = computeSpacing(groupRate / float64(len(s.Members)))
 	}
 	plan.OpeningSpacing -= plan.OpeningSpacing / openingToleranceDivisor
+	if s.IsCongested {
+		plan.RacerCount, plan.Interval = 1, max(plan.Interval, congestedInterval, min(s.QueueDelay/4, maxCongestedInterval))
+		plan.OverlapInterval = max(plan.OverlapInterval, plan.Interval)
+	}
 	return plan
 }
 

@@ -13,7 +13,7 @@ func (t *Transport) observeFailure(link *link, err error) {
 	if link.failingSince.IsZero() {
 		link.failingSince = time.Now()
 	}
-	if time.Since(link.failingSince) >= minFailureDuration && !link.isMissing.Swap(true) {
+	if link.bulk != nil && time.Since(link.failingSince) >= minFailureDuration && !link.isMissing.Swap(true) {
 		t.config.Logger.Warn("a peer link is missing, which costs latency and the defence against a store that overwrites "+
 			"(if that member runs, open its port or correct its --listen-peer-urls)", "peer", link.member, "error", err)
 	}

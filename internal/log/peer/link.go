@@ -29,10 +29,18 @@ type link struct {
 	// failingSince is zero while the link is connected.
 	failingSince time.Time
 	isMissing    atomic.Bool
+	isConnected  atomic.Bool
+	// bulk is the peer's second link, and nil in that link. startBulk dials it, at the first bulk message.
+	bulk      *link
+	startBulk func()
 
 	mutex      sync.Mutex
 	queue      [][]byte
 	queueBytes int
+}
+
+func newLink(member Member) *link {
+	return &link{member: member, wake: make(chan struct{}, 1), reconnect: make(chan struct{}, 1)}
 }
 
 func (l *link) enqueue(message []byte) (isAccepted bool) {
@@ -110,6 +118,8 @@ func (t *Transport) runConnection(ctx context.Context, link *link) error {
 		return err
 	}
 	t.observeConnection(link)
+	link.isConnected.Store(true)
+	defer link.isConnected.Store(false)
 	t.goroutines.Go(func() {
 		// The acceptor sends only heartbeats, so this returns when the connection fails.
 		_, err := readMessage(stream.reader, 0)

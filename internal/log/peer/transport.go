@@ -1,6 +1,6 @@
 // Package peer carries best-effort messages between members over mutual TLS.
 //
-// Each direction has its own connection: the dialer sends and the acceptor
+// Each direction has its own connection, and a second one for bulk data: the dialer sends and the acceptor
 // receives. Messages on one connection arrive in order; any may be lost. A member
 // trusts what its peers say about the log, so no message passes before both ends
 // have proved that they use the same live bucket prefix.
@@ -124,6 +124,24 @@ func (t *Transport) Send(memberID uint64, message []byte) {
 	t.mutex.RLock()
 	link := t.links[memberID]
 	t.mutex.RUnlock()
+	t.enqueueMessage(link, message)
+}
+
+// SendBulk is Send on a second connection, so that no message of Send waits behind message, not even in a socket's buffer.
+// Most pairs of members exchange no bulk data, so the first call dials that connection. Until it is up, the first one serves.
+func (t *Transport) SendBulk(memberID uint64, message []byte) {
+	t.mutex.RLock()
+	link := t.links[memberID]
+	if link != nil && t.ctx.Err() == nil {
+		if link.startBulk(); link.bulk.isConnected.Load() {
+			link = link.bulk
+		}
+	}
+	t.mutex.RUnlock()
+	t.enqueueMessage(link, message)
+}
+
+func (t *Transport) enqueueMessage(link *link, message []byte) {
 	if link == nil || len(message) > maxMessageSize || !link.enqueue(message) {
 		t.droppedMessageCount.Add(1)
 	}
@@ -169,12 +187,15 @@ func (t *Transport) ensureLink(member Member) {
 	if existing := t.links[member.ID]; existing != nil {
 		if existing.member.URL == member.URL {
 			wakeup.Notify(existing.reconnect)
+			wakeup.Notify(existing.bulk.reconnect)
 			return
 		}
 		existing.cancel()
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
-	created := &link{member: member, cancel: cancel, wake: make(chan struct{}, 1), reconnect: make(chan struct{}, 1)}
+	created := newLink(member)
+	created.cancel, created.bulk = cancel, newLink(member)
+	created.startBulk = sync.OnceFunc(func() { t.goroutines.Go(func() { t.runLink(ctx, created.bulk) }) })
 	t.links[member.ID] = created
 	t.goroutines.Go(func() { t.runLink(ctx, created) })
 }

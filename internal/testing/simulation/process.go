@@ -159,6 +159,13 @@ func (p *process) Send(memberID uint64, message []byte) {
 	}
 }
 
+// SendBulk implements log.Transport.
+func (p *process) SendBulk(memberID uint64, message []byte) {
+	if !p.isCrashed.Load() {
+		p.endpoint.SendBulk(memberID, message)
+	}
+}
+
 func (p *process) updatePeers() {
 	if p.generation == nil {
 		return

@@ -95,6 +95,11 @@ func (e *Endpoint) Send(receiverID uint64, message []byte) {
 	e.SendOnConnection(0, receiverID, message)
 }
 
+// SendBulk is Send on the connection for bulk data.
+func (e *Endpoint) SendBulk(receiverID uint64, message []byte) {
+	e.SendOnConnection(1, receiverID, message)
+}
+
 // SendOnConnection is Send on one of several connections to receiverID, each with its own queue.
 // The caller must not modify message afterwards.
 func (e *Endpoint) SendOnConnection(connectionIndex int, receiverID uint64, message []byte) {

@@ -1,0 +1,56 @@
+package flow
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// JitterDelay is the queue delay that idle links show too.
+	JitterDelay = 5 * time.Millisecond
+	// congestionDelay is the queue delay from which links count as congested, until congestionPeriod later.
+	congestionDelay  = TargetDelay / 2
+	congestionPeriod = time.Second
+	// A timeout allows for marginFactor times the recent peak of the queue delay, and at most for maxMargin.
+	marginFactor = 3
+	maxMargin    = 2 * MaxDelay
+)
+
+// Level follows a queue delay over time. The zero value is an idle link.
+type Level struct {
+	delay, peak               time.Duration
+	updatedAt, congestedUntil time.Duration
+}
+
+// Update takes the present delay.
+func (l *Level) Update(delay, now time.Duration) {
+	decay := min(float64(now-l.updatedAt)/float64(congestionPeriod), 1)
+	l.delay, l.peak, l.updatedAt = delay, min(max(delay, l.peak-time.Duration(float64(l.peak)*decay)), maxMargin), now
+	if l.HasQueue() {
+		l.congestedUntil = now + congestionPeriod
+	}
+}
+
+// GetDelay returns the delay of the last Update.
+func (l *Level) GetDelay() time.Duration { return l.delay }
+
+// HasQueue is IsCongested for the present delay alone.
+func (l *Level) HasQueue() bool { return l.delay >= congestionDelay }
+
+// IsCongested reports whether redundant data would displace useful data.
+func (l *Level) IsCongested() bool { return l.updatedAt < l.congestedUntil }
+
+// GetMargin returns how much longer than on idle links data may take before it is presumed lost.
+func (l *Level) GetMargin() time.Duration {
+	return min(marginFactor*max(l.peak-JitterDelay, 0), maxMargin)
+}
+
+// ComputeSharedDelay returns the delay that more than half of delays reach, or 0 if there are none. It sorts them.
+// One slow peer delays only its own link, and must not slow the others.
+func ComputeSharedDelay(delays []time.Duration) time.Duration {
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}

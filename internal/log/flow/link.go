@@ -1,0 +1,164 @@
+// Package flow measures the queues on a member's links, and sizes the window of bytes that it may have in flight.
+//
+// Its one signal is the queue delay: how much longer bulk data takes than it would on an idle link.
+// The types take times and byte counts and do no I/O, so a mistake here costs latency or throughput,
+// never agreement. journal/flow-control.md has the alternatives and the measurements.
+package flow
+
+import "time"
+
+const (
+	// SampleInterval separates the marks on a link, and the adjustments of a Window.
+	SampleInterval = 50 * time.Millisecond
+	// TargetDelay is the queue delay at which windows stop growing.
+	TargetDelay = 80 * time.Millisecond
+	// MaxDelay is the queue delay from which a link takes no further bulk data.
+	MaxDelay = time.Second
+
+	// markBytes are sent between two marks at least, so that a link with little traffic carries none.
+	markBytes       = 8 << 10
+	minCountedBytes = 512
+	// baseLifetime is how long the shortest round trip counts, in case the route changes.
+	baseLifetime = 30 * time.Second
+	// sampleLifetime is how long a short delay counts without a newer one.
+	sampleLifetime = 6 * SampleInterval
+	// initialRepairBytes is the size of the first of a series of repairs.
+	initialRepairBytes = 32 << 10
+	// maxPingGap is the longest time between two pings over a working link.
+	maxPingGap = 7 * SampleInterval
+	// maxMarkCount bounds the memory for a peer that does not answer.
+	maxMarkCount = 64
+)
+
+type mark struct {
+	sentAt time.Duration
+	// offset is Link.sentBytes at sentAt.
+	offset int64
+}
+
+// Link measures the queue toward one peer. The sender puts marks behind its bulk data, and the peer
+// acknowledges them, so the measurement includes the buffers of both kernels and of the network.
+//
+// Invariant: deliveredBytes <= markedBytes <= sentBytes, and marks are in the order of sending.
+type Link struct {
+	sentBytes, markedBytes, deliveredBytes int64
+	// The last repair had repairBytes, and ended at repairOffset.
+	repairBytes  int
+	repairOffset int64
+	repairedAt   time.Duration
+	// marks are unacknowledged.
+	marks []mark
+	// The peer has answered the ping of pingedAt, at pingAnsweredAt.
+	pingedAt, pingAnsweredAt time.Duration
+	// roundTrip was measured at acknowledgedAt, if hasAnswered.
+	hasAnswered               bool
+	roundTrip, acknowledgedAt time.Duration
+	// base is the shortest round trip since the period before basePeriodAt, and nextBase since basePeriodAt.
+	base, nextBase, basePeriodAt time.Duration
+}
+
+// ObserveSend counts a message, unless it is too small to cause a queue.
+func (l *Link) ObserveSend(byteCount int) {
+	if byteCount >= minCountedBytes {
+		l.sentBytes += int64(byteCount)
+	}
+}
+
+// GetRepairBytes returns how much data may be sent that the peer has missed, and that no Window covers. Such data
+// uses only a link without a queue. Its size doubles each time that the last repair has been delivered.
+func (l *Link) GetRepairBytes(now time.Duration) int {
+	switch {
+	case l.GetQueueDelay(now) >= congestionDelay:
+		return 0
+	case now-l.repairedAt > MaxDelay:
+		return initialRepairBytes
+	case l.hasAnswered && l.repairBytes >= BulkBytes && l.deliveredBytes+markBytes < l.repairOffset:
+		return 0
+	}
+	return max(2*l.repairBytes, initialRepairBytes)
+}
+
+// ObserveRepair precedes the ObserveSend of such data.
+func (l *Link) ObserveRepair(byteCount int, now time.Duration) {
+	if byteCount > 0 {
+		l.repairBytes, l.repairOffset, l.repairedAt = byteCount, l.sentBytes+int64(byteCount), now
+	}
+}
+
+// AddMark reports whether a mark must be sent now, and records it if so. Marks are repeated
+// until all marked bytes are acknowledged, because a failed connection loses them.
+func (l *Link) AddMark(now time.Duration) bool {
+	if l.sentBytes-l.markedBytes < markBytes && len(l.marks) == 0 {
+		return false
+	}
+	if l.markedBytes = l.sentBytes; len(l.marks) < maxMarkCount {
+		l.marks = append(l.marks, mark{now, l.sentBytes})
+	}
+	return true
+}
+
+// ObserveAcknowledgement takes the answer to the mark of sentAt. All earlier data has arrived or is lost.
+func (l *Link) ObserveAcknowledgement(sentAt, now time.Duration) {
+	if len(l.marks) == 0 || sentAt < l.marks[0].sentAt || sentAt > now {
+		return // A duplicate, or the answer to another process.
+	}
+	for len(l.marks) > 0 && l.marks[0].sentAt <= sentAt {
+		l.deliveredBytes, l.marks = l.marks[0].offset, l.marks[1:]
+	}
+	l.roundTrip, l.acknowledgedAt = now-sentAt, now
+	if !l.hasAnswered {
+		l.hasAnswered, l.base, l.nextBase, l.basePeriodAt = true, l.roundTrip, l.roundTrip, now
+	} else if now-l.basePeriodAt > baseLifetime {
+		l.base, l.nextBase, l.basePeriodAt = l.nextBase, l.roundTrip, now
+	}
+	l.base, l.nextBase = min(l.base, l.roundTrip), min(l.nextBase, l.roundTrip)
+}
+
+// NeedsPing reports whether a mark is overdue. A ping overtakes the bulk data, and its answer tells a queue from a failed link or peer.
+func (l *Link) NeedsPing(now time.Duration) bool {
+	return len(l.marks) > 0 && now-l.marks[0].sentAt > l.base
+}
+
+// ObservePingAnswer takes the answer to the ping of sentAt.
+func (l *Link) ObservePingAnswer(sentAt, now time.Duration) {
+	if sentAt > now || sentAt < l.pingedAt {
+		return
+	}
+	if len(l.marks) > 0 && sentAt-max(l.pingedAt, l.marks[0].sentAt+l.base) > maxPingGap {
+		l.DiscardMarks() // Pings were lost, and so were the marks.
+	}
+	l.pingedAt, l.pingAnsweredAt = sentAt, now
+}
+
+// DiscardMarks follows an interruption, whose duration is no queue delay.
+func (l *Link) DiscardMarks() { l.marks, l.deliveredBytes = nil, l.markedBytes }
+
+// getOverdueTime returns by how long a ping has overtaken the oldest mark.
+func (l *Link) getOverdueTime() time.Duration {
+	if len(l.marks) == 0 {
+		return 0
+	}
+	return max(l.pingedAt-l.marks[0].sentAt, 0)
+}
+
+// GetQueueDelay returns how long bulk data waits. It is 0 for a peer that does not answer, such as one of release 0.3.
+func (l *Link) GetQueueDelay(now time.Duration) (delay time.Duration) {
+	if measured := l.roundTrip - l.base; IsCurrent(measured, now-l.acknowledgedAt) {
+		delay = measured
+	}
+	if overdue := l.getOverdueTime(); IsCurrent(overdue, now-max(l.acknowledgedAt, l.pingAnsweredAt)) {
+		delay = max(delay, overdue)
+	}
+	return delay
+}
+
+// IsCurrent reports whether a delay that was measured age ago still counts. The longer the queue, the rarer are its measurements.
+func IsCurrent(delay, age time.Duration) bool {
+	return age <= min(max(delay, sampleLifetime), MaxDelay)
+}
+
+// IsFull reports whether the link holds more than it delivers within MaxDelay. It allows for sharedDelay,
+// the queue delay of all links, which the windows remove without a loss.
+func (l *Link) IsFull(sharedDelay time.Duration) bool {
+	return l.getOverdueTime() > MaxDelay+2*sharedDelay
+}

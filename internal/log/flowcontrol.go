@@ -1,0 +1,243 @@
+package log
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/log/flow"
+	"github.com/nilvane/tailrace/internal/log/logformat"
+)
+
+const (
+	// maxUploadTime and minUploadBytes bound redundant claims. See hasRoomForRedundantClaim.
+	maxUploadTime  = 500 * time.Millisecond
+	minUploadBytes = 128 << 10
+	// minBypassBytes of PriorityLimited may be in flight beside the smallest window.
+	minBypassBytes = 4 << 10
+)
+
+// peerFlow is what flow control knows of one peer.
+type peerFlow struct {
+	flow.Link
+	report     queueReport
+	reportedAt time.Duration
+	// hasReportedQueue means that the last report to the peer showed one, so its end is reported too.
+	hasReportedQueue bool
+	// receivedAt is when any message last arrived over the direct link.
+	receivedAt time.Duration
+	// isFull means that the link is so much slower than the group's that it takes no bulk data.
+	isFull bool
+}
+
+func (f *peerFlow) getReport(now time.Duration) queueReport {
+	if !flow.IsCurrent(f.report.getMaxDelay(), now-f.reportedAt) {
+		return queueReport{}
+	}
+	return f.report
+}
+
+// flowControl applies package flow. The queue delay that it measures sizes the window of this
+// member's batches, extends every timeout that would send data again, and reduces the racers to one.
+type flowControl struct {
+	*stepContext
+	group  *group
+	tree   *tree
+	health *storeHealth
+
+	window flow.Window
+	store  flow.StoreLink
+	// shared is the delay that limits the whole group, and own is at least that. It includes this member's links.
+	shared, own flow.Level
+	sampledAt   time.Duration
+}
+
+// update measures the links, and tells the peers.
+func (f *flowControl) update(uploadDelay time.Duration) {
+	f.sampledAt = f.now
+	for _, peer := range f.group.peers {
+		peer.flow.isFull = peer.flow.IsFull(f.shared.GetDelay())
+		if f.now-peer.flow.receivedAt < silenceTimeout && peer.flow.AddMark(f.now) {
+			f.sendTo(peer.ID, linkMark{sentAt: f.now})
+			if peer.flow.NeedsPing(f.now) {
+				f.sendTo(peer.ID, linkMark{sentAt: f.now, isPing: true})
+			}
+		}
+	}
+	var report queueReport
+	followers := f.tree.downstream.followers
+	if len(followers) > 1 {
+		report.treeDelay = f.measureSharedDelay(followers)
+	}
+	var sharedDelay time.Duration
+	if parent := f.tree.upstream.parent; parent != nil {
+		sharedDelay, report.memberDelay = parent.flow.getReport(f.now).memberDelay, f.measureSharedDelay([]*peerState{parent})
+	} else {
+		report.memberDelay = max(f.measureSharedDelay(f.group.members[1:]), uploadDelay)
+		sharedDelay = f.combineCoreReports(report)
+		f.sendReports(f.group.members[1:], report)
+	}
+	f.shared.Update(sharedDelay, f.now)
+	f.own.Update(max(sharedDelay, report.memberDelay), f.now)
+	f.health.isQueued = f.own.IsCongested()
+	f.sendReports(followers, queueReport{memberDelay: f.own.GetDelay()})
+}
+
+// measureSharedDelay returns the delay of most links with peers, each in its slower direction.
+func (f *flowControl) measureSharedDelay(peers []*peerState) time.Duration {
+	delays := make([]time.Duration, 0, 16)
+	for _, peer := range peers {
+		delays = append(delays, max(peer.flow.GetQueueDelay(f.now), peer.flow.getReport(f.now).linkDelay))
+	}
+	return flow.ComputeSharedDelay(delays)
+}
+
+// combineCoreReports returns the delay of most core members, or that of two parents. Parents
+// upload the most, so their links fill first, but the followers of a single slow one can leave it.
+func (f *flowControl) combineCoreReports(own queueReport) time.Duration {
+	memberDelays, treeDelays := []time.Duration{own.memberDelay}, []time.Duration{0, own.treeDelay}
+	for _, peer := range f.group.members[1:] {
+		report := peer.flow.getReport(f.now)
+		memberDelays, treeDelays = append(memberDelays, report.memberDelay), append(treeDelays, report.treeDelay)
+	}
+	slices.Sort(treeDelays)
+	return max(flow.ComputeSharedDelay(memberDelays), treeDelays[len(treeDelays)-2])
+}
+
+func (f *flowControl) sendReports(receivers []*peerState, report queueReport) {
+	for _, peer := range receivers {
+		report.linkDelay = peer.flow.GetQueueDelay(f.now)
+		hasQueue := report.getMaxDelay() >= flow.JitterDelay
+		if hasQueue || peer.flow.hasReportedQueue {
+			f.sendTo(peer.ID, report)
+		}
+		peer.flow.hasReportedQueue = hasQueue
+	}
+}
+
+func (f *flowControl) handleMessage(sender *peerState, received message) {
+	switch m := received.(type) {
+	case linkMark:
+		f.sendTo(sender.ID, markAcknowledgement(m))
+	case markAcknowledgement:
+		if m.isPing {
+			sender.flow.ObservePingAnswer(m.sentAt, f.now)
+		} else {
+			sender.flow.ObserveAcknowledgement(m.sentAt, f.now)
+		}
+	case queueReport:
+		sender.flow.report, sender.flow.reportedAt = m, f.now
+	}
+}
+
+// getMargin returns how long bulk data may still be queued when it would have arrived over idle links.
+func (f *flowControl) getMargin() time.Duration { return f.own.GetMargin() }
+
+// flight describes this member's uncommitted batches. age is that of the oldest one in the window.
+type flight struct {
+	windowBytes, urgentBytes int
+	age                      time.Duration
+}
+
+func (p *protocol) measureFlight() (f flight) {
+	for _, batch := range p.pool.ownBatches {
+		switch {
+		case batch.recordBytes == 0 || !batch.isUncommitted(p.committed, p.now):
+		case batch.isUrgent:
+			f.urgentBytes += batch.recordBytes
+		default:
+			f.windowBytes, f.age = f.windowBytes+batch.recordBytes, max(f.age, p.now-batch.cutAt)
+		}
+	}
+	return f
+}
+
+func (p *protocol) computeIntakeLimits() intakeLimits {
+	// A window holds several batches, so that it drains and fills evenly.
+	halfWindow := p.flow.window.GetSize() / 2
+	return intakeLimits{
+		batchBytes: min(halfWindow, targetBatchBytes), isBulkHeld: p.flow.own.IsCongested() || p.computeSendableBytes() <= 0,
+		bypassBytes: max(halfWindow, minBypassBytes) - p.measureFlight().urgentBytes,
+	}
+}
+
+// updateFlowControl acts once in each flow.SampleInterval. It needs no timer, because heartbeats cause steps.
+func (p *protocol) updateFlowControl() {
+	if p.now-p.flow.sampledAt < flow.SampleInterval {
+		return
+	}
+	uploadDelay := p.flow.store.GetQueueDelay(p.health.roundTrip.mean, p.now)
+	if byteCount, startedAt := p.measureUploads(); byteCount >= flow.BulkBytes {
+		uploadDelay = max(uploadDelay, p.flow.store.GetOverdueTime(startedAt+2*p.health.putLatency.getHedgeDelay()))
+	}
+	sent := p.measureFlight()
+	if p.flow.window.IsStalled(sent.age) {
+		p.flow.window.ObserveStall(sent.windowBytes, p.now)
+	}
+	p.flow.update(uploadDelay)
+	p.flow.window.Adjust(flow.Sample{
+		QueueDelay: p.flow.own.GetDelay(), IsCongested: p.flow.own.IsCongested(), InFlightBytes: sent.windowBytes,
+		MemberCount: p.budget.peerCount + 1, LogBytesPerSecond: p.growth.bytesPerSecond,
+	}, p.now)
+}
+
+// measureUploads returns the size of this member's unanswered claims of vacant positions, and when the first of them started.
+// Claims from before the end of a stall are lost, or have been uploaded.
+func (p *protocol) measureUploads() (byteCount int, startedAt time.Duration) {
+	startedAt = distantFuture
+	for position := p.occupiedThrough + 1; position <= min(p.frontier, p.committed+logformat.ClaimWindow); position++ {
+		if s := p.slots[position]; s != nil && !s.isOccupied && s.claims.inFlightCount > 0 && s.claims.lastSentAt >= p.health.resumedAt {
+			byteCount, startedAt = byteCount+s.claims.inFlightCount*s.uploadBytes, min(startedAt, max(s.claims.busySince, p.health.resumedAt))
+		}
+	}
+	return byteCount, startedAt
+}
+
+// computeSendableBytes returns the room in the window. Any positive room admits a whole batch.
+func (p *protocol) computeSendableBytes() int {
+	if p.flow.own.HasQueue() && !p.isDue(p.flow.window.GetSendTime()) {
+		return 0
+	}
+	return p.flow.window.GetSize() - p.measureFlight().windowBytes
+}
+
+// hasSendableRecords reports whether a position would take any of the records that wait.
+func (p *protocol) hasSendableRecords(waiting demand) bool {
+	if waiting.hasBulkRecords {
+		if p.computeSendableBytes() > 0 {
+			return true
+		}
+		p.flow.window.ObserveBacklog(p.now)
+	}
+	return waiting.hasUrgentRecords
+}
+
+// releaseWindow takes this member's batches in a committed entry out of its window.
+func (p *protocol) releaseWindow(s *slot) {
+	for _, batch := range s.entry.Batches {
+		if pooled := p.pool.byID[batch.ID]; pooled != nil && pooled.recordBytes > 0 && !pooled.isUrgent {
+			p.flow.window.ObserveCommit(pooled.recordBytes, p.now-pooled.cutAt)
+			pooled.recordBytes = 0
+		}
+	}
+}
+
+// isPrefixStalled reports whether bulk data waits for an overdue position. Further positions could
+// not commit before that one, and their claims would carry the same batches again.
+func (p *protocol) isPrefixStalled() bool {
+	s := p.slots[p.occupiedThrough+1]
+	return s != nil && s.isOpen && p.pool.undecidedBytes >= flow.BulkBytes && p.now-s.openedAt > p.health.getStallDelay()+p.flow.getMargin()
+}
+
+// hasRoomForRedundantClaim reports whether this member may upload s although another claim of it is known. Its
+// uploads in flight must stay within what the log has recently committed in maxUploadTime, and on congested links it must have none.
+// Only the position that blocks the committed prefix is exempt, so that lost requests cannot stop the log.
+func (p *protocol) hasRoomForRedundantClaim(s *slot) bool {
+	if s.position <= p.occupiedThrough+1 {
+		return true
+	}
+	byteCount, _ := p.measureUploads()
+	if p.flow.own.IsCongested() {
+		return byteCount == 0
+	}
+	return byteCount < max(int(p.growth.bytesPerSecond*maxUploadTime.Seconds()), minUploadBytes)
+}
