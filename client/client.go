@@ -59,6 +59,7 @@ const (
 type Options struct {
 	// AttemptTimeout limits the first attempt of a KV or Lease call. It doubles
 	// after each attempt that times out, so that a slow request still completes.
+	// A write of 8 KiB or more waits up to eight times as long while its member passes probes.
 	AttemptTimeout time.Duration
 	// MaxAttempts limits the attempts of one call, the first included.
 	MaxAttempts int

@@ -34,6 +34,8 @@ const (
 	overloadPause = time.Second
 	// outageFailureCount consecutive failures of calls that need the store, on whichever members, count as its outage.
 	outageFailureCount = 32
+	// largeWriteBytes is the request size from which a write is a largeWrite.
+	largeWriteBytes = 8 << 10
 )
 
 // latencyWindow holds the latencies of the last answered calls of one kind.
@@ -62,8 +64,13 @@ const (
 	defaultRead
 	defaultRangeRead
 	write
+	// A largeWrite gets another copy only if its member is unhealthy. Otherwise it is probably late because
+	// the links are full or the store stalls, and each copy would be sent to all members (journal/feedback-loops.md).
+	largeWrite
 	callKindCount
 )
+
+func (k callKind) isWrite() bool { return k == write || k == largeWrite }
 
 func (k callKind) needsStore() bool { return k != staleRead && k != staleRangeRead }
 
@@ -145,7 +152,7 @@ func (h *hedger) observeResult(kind callKind, latency time.Duration, err error) 
 		h.overloadedAt = time.Now()
 	}
 	// This refusal needs the store. If it never came within the first attempt's timeout, a caller of the proxy would never log in again.
-	if kind == write && isTokenError(err) && latency > h.latencies[kind].median {
+	if kind.isWrite() && isTokenError(err) && latency > h.latencies[kind].median {
 		h.latencies[kind].observe(latency)
 	}
 	switch outcome := classifyOutcome(err); {
@@ -172,13 +179,20 @@ type callCopy struct {
 func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duration, outlastsTimeout bool, avoided *memberHealth, response proto.Message,
 	send func(ctx context.Context, response proto.Message) error,
 ) (member *memberHealth, late *lateAttempt, result error) {
-	var timedOut <-chan time.Time
-	if deadline, hasDeadline := ctx.Deadline(); outlastsTimeout && hasDeadline && time.Until(deadline) > timeout {
-		timer := time.NewTimer(timeout)
-		defer timer.Stop()
-		timedOut, timeout = timer.C, time.Until(deadline)
+	// A largeWrite to a healthy member times out as late as a call in an outage.
+	copyTimeout, extensionCount := timeout, 0
+	if kind == largeWrite {
+		copyTimeout, extensionCount = outageTimeoutFactor*timeout, outageTimeoutFactor-1
 	}
-	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	deadline, hasDeadline := ctx.Deadline()
+	if outlastsTimeout = outlastsTimeout && hasDeadline && time.Until(deadline) > timeout; outlastsTimeout {
+		copyTimeout = time.Until(deadline)
+	}
+	var timedOut <-chan time.Time
+	if copyTimeout > timeout {
+		timedOut = time.After(timeout)
+	}
+	attemptCtx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer func() {
 		if late == nil {
 			cancel()
@@ -206,7 +220,7 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		silenced = nil
 		if first.hasAlternative.Load() {
 			isSilent, signal := first.health.Load().getSilence()
-			if h.takeCredit(kind, isSilent, time.Since(first.startTime) >= delay+delay/2) {
+			if (kind != largeWrite || checkForUnhealthyMembers(running, delay)) && h.takeCredit(kind, isSilent, time.Since(first.startTime) >= delay+delay/2) {
 				hedgeTimer.Stop()
 				startCopy(&callCopy{selection: selection{avoided: first.health.Load()}, response: responseType.New().Interface()})
 				return
@@ -226,6 +240,14 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		case <-silenced:
 			tryHedge()
 		case <-timedOut:
+			if extensionCount > 0 && !checkForUnhealthyMembers(running, timeout) {
+				timedOut, extensionCount = time.After(timeout), extensionCount-1
+				continue
+			}
+			if !outlastsTimeout {
+				cancel()
+				continue
+			}
 			mayHaveApplied := classifyOutcome(result) == unknownOutcome
 			result = status.FromContextError(context.DeadlineExceeded).Err()
 			for _, c := range running {
@@ -257,6 +279,19 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		}
 	}
 	return first.health.Load(), nil, result
+}
+
+// checkForUnhealthyMembers reports whether each copy waits for an unhealthy member. It starts
+// a probe of each other member that has sent nothing for maxSilence, for a later call to use.
+func checkForUnhealthyMembers(copies []*callCopy, maxSilence time.Duration) bool {
+	now, areAllUnhealthy := time.Now(), true
+	for _, c := range copies {
+		if health := c.health.Load(); health != nil && health.getStatus(now).rank < unhealthyRank {
+			health.markSuspected(now.Add(-maxSilence))
+			areAllUnhealthy = false
+		}
+	}
+	return areAllUnhealthy
 }
 
 func (h *hedger) recordCopy(ctx context.Context, kind callKind, c *callCopy, err error, delay time.Duration) {

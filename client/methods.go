@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/protobuf/proto"
 )
 
 // The Go types of these services are in etcd's server module, which a client does not link.
@@ -62,6 +63,9 @@ func getMethodPolicy(method string) methodPolicy {
 // classifyCall selects the latencies that a hedged call is compared with.
 func classifyCall(request any, isWrite bool) callKind {
 	if txn, isTxn := request.(*pb.TxnRequest); isWrite && (!isTxn || hasWrites(txn)) {
+		if message, ok := request.(proto.Message); ok && proto.Size(message) >= largeWriteBytes {
+			return largeWrite
+		}
 		return write
 	}
 	read, _ := request.(*pb.RangeRequest)

@@ -63,7 +63,7 @@ func classifyWriteOutcome(err error) outcome {
 }
 
 func (k callKind) classifyOutcome(err error) outcome {
-	if k == write {
+	if k.isWrite() {
 		return classifyWriteOutcome(err)
 	}
 	return classifyOutcome(err)

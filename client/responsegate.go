@@ -50,7 +50,7 @@ func (g *responseGate) sendCopy(ctx context.Context, response proto.Message) err
 			continue
 		}
 		// The canceled request may have applied.
-		if isRepeated && g.kind == write && classifyWriteOutcome(err) != finalOutcome {
+		if isRepeated && g.kind.isWrite() && classifyWriteOutcome(err) != finalOutcome {
 			return rpctypes.ErrGRPCTimeout
 		}
 		return err
