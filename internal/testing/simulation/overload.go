@@ -26,6 +26,8 @@ const (
 	latencySampleTime    = 3 * time.Second
 	bulkWritesPerSecond  = 30
 	bulkWriteTimeout     = 5 * time.Second
+	maxAdmissionWait     = 2 * time.Second
+	admissionInterval    = 10 * time.Millisecond
 )
 
 // capLinks keeps the faults, so they also meet full queues.
@@ -84,8 +86,10 @@ func (l *bulkLoad) sendWrite(ctx context.Context) {
 	for len(padding) < l.writeBytes {
 		padding = binary.LittleEndian.AppendUint64(padding, w.Uint64())
 	}
-	proposal := command.Command{Txn: l.newCompareAndSwap(key)}
-	proposal.Txn.Compare = append(proposal.Txn.Compare, &pb.Compare{Key: key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: padding}})
+	proposal := command.Command{Txn: &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: -1}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: padding}}}},
+	}}
 	l.nameOperation(&proposal)
 	ctx, cancel := w.WithTimeout(ctx, bulkWriteTimeout)
 	defer cancel()
@@ -93,8 +97,21 @@ func (l *bulkLoad) sendWrite(ctx context.Context) {
 	if sample != nil {
 		index, *sample = len(*sample), append(*sample, bulkWriteTimeout)
 	}
-	if chooseOne(w.Random, w.members...).process.call(ctx, l.newWrite(proposal)) && sample != nil {
+	if chooseOne(w.Random, w.members...).process.call(ctx, l.admitWrite(l.newWrite(proposal))) && sample != nil {
 		(*sample)[index] = w.Now() - startTime
+	}
+}
+
+// admitWrite models the gate LogSpace of package admission, which is outside the simulation.
+func (l *bulkLoad) admitWrite(write handler) handler {
+	return func(ctx context.Context, g *generation) bool {
+		w := l.simulatedCluster
+		for deadline := w.Now() + maxAdmissionWait; w.Now() < deadline; _ = w.Sleep(ctx, admissionInterval) { // ctx never ends.
+			if waitingBytes, batchBytes := g.Log().GetIntakeLevel(); waitingBytes < batchBytes {
+				return write(ctx, g)
+			}
+		}
+		return false
 	}
 }
 

@@ -107,6 +107,7 @@ func newSimulatedCluster(simulation *simscheduler.Simulation, seed uint64, trace
 		w.members = append(w.members, newMember(w, index))
 	}
 	w.setLinkRates(w.scenario.LinkRate)
+	w.bucket.UnmeteredPrefix = "checkpoints/" // The sizes of Pebble's files differ between two runs of a seed.
 	w.recorder.tracef("scenario %+v", w.scenario)
 	return w
 }

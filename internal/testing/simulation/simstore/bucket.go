@@ -61,6 +61,8 @@ type Bucket struct {
 	Preset latency.Preset
 	// Link carries the requests and responses of every client.
 	Link *simlink.Link
+	// The bodies of the objects under UnmeteredPrefix, unless it is empty, use no bandwidth.
+	UnmeteredPrefix string
 	// Faults applies to every client.
 	Faults Faults
 	// Outage applies to every client that has no outage of its own.

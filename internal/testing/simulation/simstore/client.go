@@ -183,6 +183,13 @@ func (c *Client) chooseOutcome(operation Operation, key string) Outcome {
 	return c.bucket.drawOutcome(operation, c.getOutage())
 }
 
+func (b *Bucket) countLinkBytes(key string, bodyBytes int) int {
+	if b.UnmeteredPrefix != "" && strings.HasPrefix(key, b.UnmeteredPrefix) {
+		return headerBytes
+	}
+	return headerBytes + bodyBytes
+}
+
 // sendRequest schedules commit, the request's atomic step in the bucket, and
 // waits for the response. The end of ctx stops the transfers in both directions.
 func (c *Client) sendRequest(ctx context.Context, operation Operation, key string, bodyBytes int, commit func(Outcome) (responseBytes int, err error)) error {
@@ -210,7 +217,7 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 		if ctx.Err() != nil {
 			responseBytes = 0
 		}
-		download.Write(headerBytes+responseBytes, func() {
+		download.Write(bucket.countLinkBytes(key, responseBytes), func() {
 			if outcome.Err == nil {
 				c.clock.ObserveLatency(sentAt, c.scheduler.Now())
 				c.observeResponse()
@@ -218,7 +225,7 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 			responded.Open()
 		})
 	}
-	upload.Write(headerBytes+bodyBytes, func() {
+	upload.Write(bucket.countLinkBytes(key, bodyBytes), func() {
 		if !outcome.DropRequest {
 			simulation.AfterFunc(commitTime+outcome.CommitDelay, func() { responseBytes, commitErr = commit(outcome) })
 		}
