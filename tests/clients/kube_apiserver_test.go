@@ -33,6 +33,8 @@ const adminToken = "admin-token"
 type kubectl struct {
 	t               *testing.T
 	connectionFlags []string
+	// helmFlags are the same for helm.
+	helmFlags []string
 }
 
 func (k kubectl) buildArguments(commandLine string) []string {
@@ -95,6 +97,8 @@ func startAPIServer(t *testing.T, cluster *testcluster.Cluster, access tlsAccess
 	client := kubectl{t, []string{
 		"--kubeconfig", os.DevNull, "--cache-dir", t.TempDir(), "--server", "https://" + address,
 		"--certificate-authority", access.authority.CertificateFile, "--token", adminToken, "--namespace", "test",
+	}, []string{
+		"--kubeconfig", os.DevNull, "--kube-apiserver", "https://" + address, "--kube-ca-file", access.authority.CertificateFile, "--kube-token", adminToken, "--namespace", "test",
 	}}
 	client.waitUntilReady(server)
 	t.Logf("kube-apiserver was ready after %s", time.Since(startTime).Round(time.Second))
