@@ -47,7 +47,7 @@ func (k kubectl) getContainer(object string) (parsed container, err error) {
 
 // buildCommandLine replaces the pairs of strings in replacements, which stand for the pod's variables, volumes and network.
 func (c container) buildCommandLine(executable string, replacements ...string) []string {
-	commandLine := []string{"env"}
+	commandLine := []string{"env", "AWS_ACCESS_KEY_ID=" + devcluster.AccessKey}
 	for _, variable := range c.Env {
 		commandLine = append(commandLine, variable.Name+"="+variable.Value)
 	}
