@@ -83,6 +83,9 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 			m.logger.Warn("closing the local state failed; the next start replays more of the log", "error", closeErr)
 		}
 	}()
+	if err := m.targetTest.group.Wait(); err != nil {
+		return err
+	}
 	g.Leases().SetAcceptsRenewals(false)
 	m.createBallast(g.State().Store().DiskBytes())
 	g.hub = watch.NewHub(g.State().Store(), watch.Options{WindowBytes: int(m.memory.WatchWindowBytes)})

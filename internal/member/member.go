@@ -47,6 +47,8 @@ type member struct {
 	peers    peerLinks
 	// openStore is nil in a member that stops at a seal.
 	openStore StoreOpener
+	// targetTest must pass before the log runs.
+	targetTest targetTest
 	// followLog is runGenerations, except in a log-only member.
 	followLog func(context.Context) error
 	// current is nil between generations.

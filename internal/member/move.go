@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ type StoreOpener func(ctx context.Context, storeURL string) (objectstore.Backend
 // know of entries and vacancies above the seal, which in the target would cause divergence and stale reads.
 func (m *member) runAcrossMoves(ctx context.Context, move cluster.Move, port *peerPort, metrics prometheus.Registerer) error {
 	defer func() { m.store.CloseConnections() }()
+	defer m.targetTest.stop()
 	for {
 		if move.ID == 0 {
 			err := m.runMemberships(ctx, port)
@@ -42,9 +44,9 @@ func (m *member) runAcrossMoves(ctx context.Context, move cluster.Move, port *pe
 			}
 			move = cluster.Move{ID: sealed.Seal.MoveID, ClusterID: sealed.Seal.ClusterID, TargetURL: sealed.Seal.TargetURL}
 		}
+		source := m.store.Location()
 		if err := m.followMove(ctx, move, port, metrics); err != nil {
-			return fmt.Errorf("the cluster has moved from %s to %q, and this member cannot follow it "+
-				"(restart it with that --store, and with the endpoint and credentials for it): %w", m.store.Location(), move.TargetURL, err)
+			return newFollowError(source, move, err)
 		}
 		var err error
 		if move, err = m.findSealedMove(ctx); err != nil {
@@ -99,35 +101,60 @@ func (m *member) followMove(ctx context.Context, move cluster.Move, port *peerPo
 	return m.confirmStoreDate(ctx)
 }
 
-// waitForTarget returns the identity of target once that is activated and tested. It waits out an outage
+// waitForTarget returns the identity of target once that is activated. It waits out an outage
 // only after target has proved to be the move's, because the member's settings may never reach it.
 func (m *member) waitForTarget(ctx context.Context, move cluster.Move, target objectstore.Backend, port *peerPort) (cluster.Identity, error) {
-	identity, loadErr := cluster.LoadMoveTarget(port.traceStoreRoute(ctx), target, move)
-	if loadErr != nil && !errors.Is(loadErr, cluster.ErrAwaitingMove) {
-		return cluster.Identity{}, loadErr
+	identity, err := cluster.LoadMoveTarget(port.traceStoreRoute(ctx), target, move)
+	if err != nil && !errors.Is(err, cluster.ErrAwaitingMove) {
+		return cluster.Identity{}, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
+	m.startTargetTest(ctx, move, target)
+	if err != nil {
+		if identity, err = m.waitForActivation(ctx, move, target); err != nil {
+			return cluster.Identity{}, err
+		}
+	}
+	object, err := m.newLogStore().ReadEntry(ctx, identity.Origin.SealPosition)
+	if err == nil && !object.IsSealOf(move) {
+		err = fmt.Errorf("the target's %s names %s of the source, which is not the move's seal", cluster.IdentityKey, logformat.FormatName(identity.Origin.SealPosition))
+	}
+	return identity, cmp.Or(err, objectstore.CheckClock(target))
+}
+
+// targetTest is the self-test of the store to which the member has followed a move. It takes
+// two seconds on GCS, so it runs while the database opens. The zero value has passed.
+type targetTest struct {
+	group  errgroup.Group
+	cancel context.CancelFunc
+}
+
+// stop ends the test, whose result no longer matters.
+func (t *targetTest) stop() {
+	if t.cancel != nil {
+		t.cancel()
+		_ = t.group.Wait()
+	}
+}
+
+func (m *member) startTargetTest(ctx context.Context, move cluster.Move, target objectstore.Backend) {
+	m.targetTest.stop()
+	ctx, cancel := context.WithCancel(ctx)
+	m.targetTest = targetTest{cancel: cancel}
+	source := m.store.Location()
+	m.targetTest.group.Go(func() error {
 		for {
-			if err := selftest.Run(ctx, target); !errors.Is(err, objectstore.ErrUnavailable) || ctx.Err() != nil {
-				return errors.Join(err, objectstore.CheckClock(target))
+			if err := selftest.Run(ctx, target); err == nil || ctx.Err() != nil {
+				return ctx.Err()
+			} else if !errors.Is(err, objectstore.ErrUnavailable) {
+				return newFollowError(source, move, err)
 			}
 		}
 	})
-	group.Go(func() (err error) {
-		if loadErr != nil {
-			if identity, err = m.waitForActivation(ctx, move, target); err != nil {
-				return err
-			}
-		}
-		object, err := m.newLogStore().ReadEntry(ctx, identity.Origin.SealPosition)
-		if err == nil && !object.IsSealOf(move) {
-			return fmt.Errorf("the target's %s names %s of the source, which is not the move's seal", cluster.IdentityKey, logformat.FormatName(identity.Origin.SealPosition))
-		}
-		return err
-	})
-	err := group.Wait()
-	return identity, err
+}
+
+func newFollowError(source objectstore.Location, move cluster.Move, cause error) error {
+	return fmt.Errorf("the cluster has moved from %s to %q, and this member cannot follow it "+
+		"(restart it with that --store, and with the endpoint and credentials for it): %w", source, move.TargetURL, cause)
 }
 
 func (m *member) waitForActivation(ctx context.Context, move cluster.Move, target objectstore.Store) (cluster.Identity, error) {

@@ -14,6 +14,12 @@ func (s Store) CreateIfVacant(ctx context.Context, key string, body []byte) (isC
 		if isCreated = err == nil; errors.Is(err, objectstore.ErrExists) {
 			return nil
 		}
+		// GCS and R2 report a conflict for a second after the key was created.
+		if errors.Is(err, objectstore.ErrConflict) {
+			if _, readErr := s.Store.GetPrefix(ctx, key, 1); readErr == nil {
+				return nil
+			}
+		}
 		return err
 	})
 	return isCreated, err
