@@ -150,6 +150,10 @@ func (l *Listener) getServer() *Server {
 	return l.server
 }
 
+// HoldConnections is for a short pause of all members. A refused client would back off
+// for longer than the pause, or move to the first member that returns, as all others do.
+func (l *Listener) HoldConnections(timeout time.Duration) { l.clients.HoldGRPCConnections(timeout) }
+
 func (l *Listener) setServer(server *Server) {
 	l.serverMutex.Lock()
 	defer l.serverMutex.Unlock()

@@ -13,6 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api"
 	"github.com/nilvane/tailrace/internal/api/watch"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -103,7 +104,11 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))
 	replicaResult := make(chan error, 1)
 	go func() {
-		replicaResult <- g.Run(replicaCtx)
+		err := g.Run(replicaCtx)
+		if errors.As(err, new(*logformat.SealedError)) {
+			m.listener.HoldConnections(followHoldTimeout)
+		}
+		replicaResult <- err
 		stopReplica()
 	}()
 	serveErr := m.serveClients(ctx, replicaCtx, g, startedAt)

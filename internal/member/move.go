@@ -23,6 +23,8 @@ const (
 	// The polls for an activation slow down to cutOverPollInterval after activationWarningInterval.
 	activationPollInterval    = 20 * time.Millisecond
 	activationWarningInterval = 10 * time.Second
+	// followHoldTimeout is how long clients' new connections wait after a seal. gRPC's own timeout is 20 s.
+	followHoldTimeout = 10 * time.Second
 )
 
 // StoreOpener opens the target of a move with the member's own endpoints and credentials.

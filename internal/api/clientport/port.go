@@ -63,9 +63,19 @@ func (r *Router) HTTPListener() net.Listener { return r.httpQueue }
 // no such listener is open they are closed, so that clients' balancers select
 // another member.
 func (r *Router) NewGRPCListener() net.Listener {
+	if held := r.grpcQueue.Load(); held != nil && held.holdTimer != nil && held.holdTimer.Stop() {
+		return held
+	}
 	listener := newQueue()
 	r.grpcQueue.Store(listener)
 	return listener
+}
+
+// HoldGRPCConnections makes new gRPC connections wait for the next listener, if that opens within timeout.
+func (r *Router) HoldGRPCConnections(timeout time.Duration) {
+	held := newQueue()
+	held.holdTimer = time.AfterFunc(timeout, func() { held.Close() })
+	r.grpcQueue.Store(held)
 }
 
 // Listen opens a port, with TLS unless certificates is nil.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,6 +71,26 @@ func TestGRPCIsRefusedWithoutOpenListener(t *testing.T) {
 		require.Error(t, err)
 		require.NoError(t, router.NewGRPCListener().Close())
 	}
+}
+
+func TestHeldGRPCConnectionWaitsForNextListener(t *testing.T) {
+	router, address := startRouter(t, nil)
+	router.HoldGRPCConnections(time.Hour)
+	client := sendBytewise(t, address, prefaceStart)
+	require.NoError(t, client.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	_, err := client.Read(make([]byte, 1))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	listener := router.NewGRPCListener()
+	require.Equal(t, client.LocalAddr().String(), acceptConnection(t, listener).RemoteAddr().String())
+	require.NoError(t, listener.Close())
+
+	router.HoldGRPCConnections(10 * time.Millisecond)
+	_, err = sendBytewise(t, address, prefaceStart).Read(make([]byte, 1))
+	require.Error(t, err)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	listener = router.NewGRPCListener()
+	sendBytewise(t, address, prefaceStart)
+	acceptConnection(t, listener)
 }
 
 func TestTLSIsRoutedByALPN(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 )
 
 // queue is a net.Listener whose connections come from a Router.
@@ -11,6 +12,8 @@ type queue struct {
 	connections chan net.Conn
 	closed      chan struct{}
 	closeOnce   sync.Once
+	// holdTimer, unless it is nil or stopped, closes a queue that has no consumer yet.
+	holdTimer *time.Timer
 }
 
 func newQueue() *queue {
