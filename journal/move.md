@@ -1,0 +1,52 @@
+# Moving a running cluster
+
+## Problem
+
+A restore was the only way out of a bucket. In a trial it lost 1,089 of a live writer's 1,408 keys, changed all revisions, and let both clusters grant one lock.
+The aim was a move that keeps the cluster's identity and history, with a pause of at most 5 s at the reference load.
+
+## Options
+
+| Option | Result | Verdict |
+|---|---|---|
+| A seal, then a manual restart of all members | A prototype on unchanged members paused 20 writers for 1.3-3.1 s and kept all 14,150 writes. It did not cover truncation. | The base of the design. Members of 0.3, and those that cannot reach the target, still move this way. |
+| A seal, and each member discards its log, peer links and registry, and reopens its database | Below | **Chosen.** It is the path of a restart, so it adds no state to the log. |
+| A seal, and the running log switches buckets | Proofs of vacancy, slots and announcements above the seal give stale reads and divergence (`BUG_KEEP_MEMORY`). Every peer message would need an epoch. | No |
+| A boundary that takes effect two segments later | No pause: a simulated log crossed it at an unchanged 42 / 69-73 ms. But surveys, checkpoints, member records and tools would all span two buckets, for an estimated 2,500-3,000 lines and a feature version. | Only with a mirrored log |
+
+## Decisions
+
+- **`move.json` selects the move, before any seal.** The prototype let the lowest seal decide. Then a member that meets a higher seal of the loser could follow it, and a start would need a listing of the log to learn of a seal.
+  A start must learn of it before it opens its data directory, which may be ahead of the sealed log. That costs each start one GET.
+- **The copy holds no pin,** so a killed command leaves nothing in the source and never holds back truncation. An object or a seal counts only if its segment is still not retired after the response.
+  If truncation overtakes the copy, the command copies the retirement records and goes on above them. Without those records, a member that was behind would take the target's vacant positions for the tail.
+- **The target's `cluster.json` comes last,** and names the move and the lowest seal. A member compares both with the source. Equal URLs prove nothing, because endpoints differ between hosts.
+- **Member records, pins and upload progress stay behind.** They describe processes on the old prefix. An upload that the move interrupts starts over, and the chunks of a partial state come from the target under the same keys.
+
+`model/move.pml` checks one move under truncation (2.1 million states) and two concurrent moves (232,000), and that each of seven dropped rules violates a property.
+The search of both at once did not end in 200 s.
+
+## Wrong turns
+
+| First version | Fault | Now |
+|---|---|---|
+| 128 seals at once, so that not even a late claim succeeds | An object 64 positions above a vacant one is evidence of a lost entry, also to members of 0.3. A kill could have left exactly that. Found by reading. | Seals obey the claim window. Entries above the lowest seal are harmless. |
+| A repeated command read every chunk of the target, and listed its whole log | After the seal, the cluster would have been down for that time | A manifest in the target vouches for its chunks, and `move.json` records the copied part of the log |
+| A repeated command trusted the target's listing | A concurrent command may have activated it, so the listing may show members' entries | The reservation is checked after the listing |
+| Any empty prefix was accepted | One inside the source would be deleted with it, on the command's own advice | Refused |
+| A member with the old `--store` advised a rebuild once the source was deleted | That forks the cluster | `owner.json` names the target |
+| The model's collector retired what any member had applied | A false violation: the source has no checkpoint of the target's entries | It retires only what was applied in the source |
+
+## The pause
+
+The longest gap between the writes of one stock Go client, with three members on a store at 20-80 ms and a busy host. Three runs each, in seconds:
+
+| | S3 to Azure | Azure to GCS | GCS to S3 |
+|---|---|---|---|
+| First version | 2.7-3.0 | 5.2-5.5 | 2.8-5.6 |
+| A conflict is followed by a GET, and the member's self-test runs while its database opens | 1.3-1.4 | 2.6-2.8 | 2.7-3.1 |
+| New connections wait for the member, for up to 10 s | 1.3-1.4 | 2.6-2.7 | 2.2 |
+
+The steps in these figures are gRPC's: a refused client tries again after about 1, 2.6 and 5.2 s.
+GCS takes one change of an object a second. So seals waited for each recent entry, which made the command's part 1.8-2.4 s instead of 0.7-0.8 s, and a self-test there takes about 2 s.
+The self-test still precedes the member's first claim, because the member's own endpoint may be a gateway that the command did not test.
