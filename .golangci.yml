@@ -24,6 +24,8 @@ linters:
         # One rule for each row of the directory table in docs/architecture.md, which imports only the rows below it.
         member-layer:
           files: ["**/internal/member/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/nilvane/tailrace/internal/ops/archive]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
             - pkg: github.com/nilvane/tailrace/internal/proxy

@@ -32,7 +32,7 @@ func newCheckStoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		report, err := storecheck.Run(command.Context(), store, storecheck.Options{RoundCount: *roundCount, Prices: prices.getPrices(flags.url), Durability: *durability, Logger: slog.Default()})
+		report, err := storecheck.Run(command.Context(), store, storecheck.Options{RoundCount: *roundCount, Prices: prices.replacePrices(getListPrices(flags.url)), Durability: *durability, Logger: slog.Default()})
 		if err != nil {
 			return err
 		}

@@ -1,14 +1,11 @@
 package main
 
 import (
-	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/ops/history"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 )
@@ -17,51 +14,33 @@ func newHistoryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "history KEY",
 		Short: "List who changed a key or a prefix, and when",
-		Long: "List the changes that took effect on a key or a prefix, oldest first.\n" +
-			"It downloads a checkpoint and replays the log. With --endpoints, history that the members still hold needs neither.",
+		Long: "List the changes that took effect on a key or a prefix, oldest first. Members answer for the history that they hold.\n" +
+			"Older changes need a replay of the log: here with --store, or on a member for an operator who gives --since or --until.",
 		Args: cobra.ExactArgs(1),
 	}
-	store, filter, output := addStoreFlags(command), addFilterFlags(command.Flags()), addOutputFlag(command.Flags())
-	connection := addClientFlags(command.Flags(), nil, "client `URLs` of members, which answer for recent history")
-	workDirectory := addWorkDirectoryFlag(command)
+	access := addOperatorFlags(command, "`name[:password]` of a user; authors need the operator role, and values permission to read the keys")
+	filter, output, workDirectory := addFilterFlags(command.Flags()), addOutputFlag(command.Flags()), addWorkDirectoryFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
-		source, err := store.openSource(ctx)
+		session, err := access.openSession(ctx, false)
 		if err != nil {
 			return err
 		}
+		defer session.close()
 		query := history.Query{IncludesValues: *filter.showsValues}
-		if query.Filter, err = filter.buildFilter(source, arguments); err != nil {
+		if query.Filter, err = filter.buildFilter(session.present, arguments); err != nil {
 			return err
 		}
-		var client *clientv3.Client
-		if len(connection.config.Endpoints) > 0 {
-			if client, err = connectToSource(ctx, connection, source); err != nil {
-				return err
-			}
-			defer client.Close()
+		sources := history.Sources{Client: session.client, Bucket: session.source, Directory: *workDirectory}
+		// A replay on a member can take many minutes, so the default of --since starts none.
+		if session.caller.GetIsOperator() && (command.Flags().Changed("since") || command.Flags().Changed("until")) {
+			sources.OlderChanges = adminpb.ChangesRequest_REPLAY
 		}
 		slog.Info("listing changes", "since", replay.FormatTime(query.Since))
 		query.Visit = func(change history.Change) error {
 			return output.write(command.OutOrStdout(), change, change.WriteText)
 		}
-		return history.List(ctx, source, client, *workDirectory, query)
+		return explainCallError(history.List(ctx, sources, query))
 	}
 	return command
-}
-
-// connectToSource refuses members of another cluster than that of source.
-func connectToSource(ctx context.Context, connection *clientFlags, source *replay.Source) (*clientv3.Client, error) {
-	client, err := connection.connectToResponding(ctx)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.MemberList(ctx)
-	if err == nil && response.Header.ClusterId != source.Identity.ClusterID {
-		err = fmt.Errorf("--endpoints reach cluster %x, but --store holds cluster %x", response.Header.ClusterId, source.Identity.ClusterID)
-	}
-	if err != nil {
-		return nil, errors.Join(err, client.Close())
-	}
-	return client, nil
 }

@@ -51,7 +51,7 @@ func newLogCommand() *cobra.Command {
 			return errors.New("give either --from or --since, not both")
 		}
 		if query.ShowsValues = *filter.showsValues; len(arguments) > 0 || slices.ContainsFunc([]string{"prefix", "since", "until", "by-user"}, isChanged) {
-			if query.Filter, err = filter.buildFilter(bucket.Source, arguments); err != nil {
+			if query.Filter, err = filter.buildFilter(readPresentTime(bucket.Source), arguments); err != nil {
 				return err
 			}
 			if !isChanged("count") {

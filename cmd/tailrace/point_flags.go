@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -42,14 +41,18 @@ func (v *timeValue) Set(text string) error {
 }
 
 // presentTime holds the store's time and this host's, in order. Both are the store's, which the log's entries carry, if they agree.
-type presentTime struct{ earlier, later time.Time }
+type presentTime struct{ earlier, later, store time.Time }
 
 func readPresentTime(source *replay.Source) presentTime {
-	storeTime, lead := source.Store.Clock.EstimateTime(), source.Store.Clock.GetDateLead()
+	return newPresentTime(source.Store.Clock.EstimateTime(), source.Store.Clock.GetDateLead())
+}
+
+// newPresentTime takes in lead how far storeTime is ahead of this host's clock.
+func newPresentTime(storeTime time.Time, lead time.Duration) presentTime {
 	if lead.Abs() <= command.MaxClockDifference {
 		lead = 0
 	}
-	return presentTime{earlier: storeTime.Add(-max(lead, 0)), later: storeTime.Add(-min(lead, 0))}
+	return presentTime{earlier: storeTime.Add(-max(lead, 0)), later: storeTime.Add(-min(lead, 0)), store: storeTime}
 }
 
 // resolve returns the zero time if the flag was not given.
@@ -86,8 +89,7 @@ func addPointFlags(flags *pflag.FlagSet) *pointFlags {
 
 func (f *pointFlags) isSet() bool { return f.flags.Changed("at") || f.flags.Changed("revision") }
 
-func (f *pointFlags) buildPoint(source *replay.Source) (replay.Point, error) {
-	now := readPresentTime(source)
+func (f *pointFlags) buildPoint(now presentTime) (replay.Point, error) {
 	instant, err := f.at.resolveExactly("at", now)
 	point := replay.Point{Revision: f.revision, Time: instant}
 	switch {
@@ -96,7 +98,7 @@ func (f *pointFlags) buildPoint(source *replay.Source) (replay.Point, error) {
 	case f.flags.Changed("revision") && f.revision < 1:
 		return point, fmt.Errorf("--revision must be positive, not %d", f.revision)
 	case point.Time.After(now.later.Add(maxClockLead)):
-		return point, fmt.Errorf("--at %s is in the future: the store's time is %s", f.at.text, replay.FormatTime(source.Store.Clock.EstimateTime()))
+		return point, fmt.Errorf("--at %s is in the future: the store's time is %s", f.at.text, replay.FormatTime(now.store))
 	}
 	return point, err
 }
@@ -109,10 +111,8 @@ func buildKeyRange(key string, isPrefix bool) (keyrange.Range, error) {
 	switch {
 	case key == "" && !isPrefix:
 		return keyrange.Range{}, errors.New(`KEY is empty ("" with --prefix selects all keys)`)
-	case key == "":
-		return keyrange.Range{Key: []byte{0}, End: []byte{0}}, nil
 	case isPrefix:
-		return keyrange.Range{Key: []byte(key), End: []byte(clientv3.GetPrefixRangeEnd(key))}, nil
+		return keyrange.NewPrefixRange([]byte(key)), nil
 	}
 	return keyrange.Range{Key: []byte(key)}, nil
 }
@@ -138,8 +138,7 @@ func addShowValuesFlag(flags *pflag.FlagSet) *bool {
 }
 
 // buildFilter takes KEY from arguments, if they have one.
-func (f *filterFlags) buildFilter(source *replay.Source, arguments []string) (filter replay.Filter, err error) {
-	present := readPresentTime(source)
+func (f *filterFlags) buildFilter(present presentTime, arguments []string) (filter replay.Filter, err error) {
 	filter = replay.Filter{Since: f.since.resolve(present.earlier), User: f.user}
 	if filter.Until, err = f.until.resolveExactly("until", present); err != nil {
 		return filter, err

@@ -27,13 +27,6 @@ func (v *priceValue) Set(text string) error {
 	return nil
 }
 
-// pricesByScheme holds the list prices in a US region of S3 Standard, Azure's hot tier with LRS, and regional GCS Standard.
-var pricesByScheme = map[string]*inspect.Prices{
-	"s3": {Put: 0.005, Get: 0.0004, Storage: 0.023, Transfer: 0.02},
-	"az": {Put: 0.0055, Get: 0.00044, Storage: 0.0208, Transfer: 0},
-	"gs": {Put: 0.005, Get: 0.0004, Storage: 0.02, Transfer: 0.01},
-}
-
 // priceFlags holds the flags that replace a provider's prices.
 type priceFlags struct {
 	flags *pflag.FlagSet
@@ -50,14 +43,19 @@ func addRequestPriceFlags(flags *pflag.FlagSet) priceFlags {
 
 func (f priceFlags) addFlag(name, unit string, selectField func(*inspect.Prices) *float64) {
 	f.selectors[name] = selectField
+	getDefault := func(scheme string) float64 { return *selectField(new(inspect.GetListPrices(scheme))) }
 	f.flags.Var(new(priceValue), name, fmt.Sprintf("`dollars` for %s (default: %v on S3, %v on Azure, %v on GCS)",
-		unit, *selectField(pricesByScheme["s3"]), *selectField(pricesByScheme["az"]), *selectField(pricesByScheme["gs"])))
+		unit, getDefault("s3"), getDefault("az"), getDefault("gs")))
 }
 
-// getPrices takes the URL of a store that has been opened.
-func (f priceFlags) getPrices(storeURL string) inspect.Prices {
+// getListPrices takes the URL of a store that has been opened.
+func getListPrices(storeURL string) inspect.Prices {
 	scheme, _, _ := strings.Cut(storeURL, ":")
-	prices := *pricesByScheme[scheme]
+	return inspect.GetListPrices(scheme)
+}
+
+// replacePrices returns prices with those of the given flags.
+func (f priceFlags) replacePrices(prices inspect.Prices) inspect.Prices {
 	for name, selectField := range f.selectors {
 		if flag := f.flags.Lookup(name); flag.Changed {
 			*selectField(&prices) = float64(*flag.Value.(*priceValue))

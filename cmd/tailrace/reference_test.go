@@ -46,7 +46,7 @@ func TestFlagReferenceIsCurrent(t *testing.T) {
 	expected := introduction + referenceMarker + formatFlagTable("Every command", root.PersistentFlags())
 	for _, name := range []string{
 		"serve", "init", "settings", "status", "verify", "log", "history", "revert", "restore", "import",
-		"export", "top", "rotate-keys", "check-store", "proxy",
+		"export", "top", "locks", "watchers", "rotate-keys", "check-store", "proxy",
 	} {
 		command, _, err := root.Find([]string{name})
 		require.NoError(t, err)

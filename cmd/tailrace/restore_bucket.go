@@ -30,7 +30,7 @@ func restoreBucket(ctx context.Context, loader *loader, flags *bucketSourceFlags
 	if err != nil {
 		return fmt.Errorf("--from: %w", err)
 	}
-	point, err := flags.point.buildPoint(source)
+	point, err := flags.point.buildPoint(readPresentTime(source))
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,9 @@ func writeSettings(writer io.Writer, settings command.Settings) error {
 	if settings.ClusterName != "" {
 		fmt.Fprintf(table, "cluster-name\t%s\n", settings.ClusterName)
 	}
+	if settings.OperatorRole != "" {
+		fmt.Fprintf(table, "operator-role\t%q\n", settings.OperatorRole)
+	}
 	writeLimits(table, "user-rate", settings.UserRates, func(rate int64) string { return strconv.FormatInt(rate, 10) })
 	writeLimits(table, "prefix-quota", settings.PrefixQuotas, formatSize)
 	return table.Flush()

@@ -37,6 +37,7 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 	})
 	v := &f.values
 	flags.StringVar(&v.ClusterName, "cluster-name", v.ClusterName, "`name` that the Go client and the proxy can require; give a copy another one")
+	flags.StringVar(&v.OperatorRole, "operator-role", v.OperatorRole, "`role` whose users may see all authors, addresses and key names, but no values; \"\" removes the grant")
 	flags.BoolVar(&v.AutoCompaction, "auto-compaction", v.AutoCompaction, "compact history automatically; use --auto-compaction=false for kube-apiserver")
 	flags.DurationVar(&v.HistoryRetention, "history-retention", v.HistoryRetention, "least `time` for which automatic compaction keeps history")
 	flags.Var((*sizeValue)(&v.HistoryBytes), "history-size", "`size` up to which automatic compaction keeps older history too")
@@ -62,6 +63,7 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 	values, update := adminpb.NewSettings(f.values), &adminpb.Settings{UserRates: f.userRates.limits, PrefixQuotas: f.prefixQuotas.limits}
 	for name, field := range map[string]*adminpb.Settings{
 		"cluster-name":      {ClusterName: &f.values.ClusterName},
+		"operator-role":     {OperatorRole: &f.values.OperatorRole},
 		"auto-compaction":   {AutoCompaction: values.AutoCompaction},
 		"history-retention": {HistoryRetentionNanoseconds: values.HistoryRetentionNanoseconds},
 		"history-size":      {HistoryBytes: values.HistoryBytes},
@@ -95,7 +97,7 @@ func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 	case settings.QuotaBytes == 0:
 		return nil, fmt.Errorf("--quota must be positive, not %d", settings.QuotaBytes)
 	default:
-		return update, cmp.Or(settings.WorkLimits.Validate(), settings.ValidateClientLimits(), settings.ValidateClusterName())
+		return update, cmp.Or(settings.WorkLimits.Validate(), settings.ValidateClientLimits(), settings.ValidateClusterName(), settings.ValidateOperatorRole())
 	}
 }
 

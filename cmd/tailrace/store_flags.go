@@ -22,13 +22,19 @@ type storeFlags struct {
 }
 
 func addStoreFlags(command *cobra.Command) *storeFlags {
+	flags := addOptionalStoreFlags(command)
+	command.Flags().Lookup("store").Usage += " (required)"
+	cobra.CheckErr(command.MarkFlagRequired("store"))
+	return flags
+}
+
+func addOptionalStoreFlags(command *cobra.Command) *storeFlags {
 	flags := &storeFlags{}
-	command.Flags().StringVar(&flags.url, "store", "", "the cluster's bucket and prefix, as a `URL`: s3://BUCKET/PREFIX, az://ACCOUNT/CONTAINER/PREFIX or gs://BUCKET/PREFIX (required)")
+	command.Flags().StringVar(&flags.url, "store", "", "the cluster's bucket and prefix, as a `URL`: s3://BUCKET/PREFIX, az://ACCOUNT/CONTAINER/PREFIX or gs://BUCKET/PREFIX")
 	command.Flags().StringVar(&flags.options.S3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server (default: AWS)")
 	command.Flags().StringVar(&flags.options.S3.Encryption, "s3-encryption", "", "server-side `encryption` to request with each PUT: AES256, aws:kms or aws:kms:dsse (default: the bucket's)")
 	command.Flags().StringVar(&flags.options.S3.KMSKeyID, "s3-kms-key-id", "", "KMS `key` to request with each PUT, for a bucket policy that requires one")
 	addCloudFlags(command.Flags(), &flags.options)
-	cobra.CheckErr(command.MarkFlagRequired("store"))
 	return flags
 }
 

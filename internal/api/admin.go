@@ -54,6 +54,9 @@ func (s *adminService) UpdateSettings(ctx context.Context, update *adminpb.Setti
 		if err := command.ValidateSettings(next); err != nil {
 			return nil, err
 		}
+		if role := next.OperatorRole; role != current.OperatorRole && role != "" && !s.state.Auth().HasRole(role) {
+			return nil, status.Errorf(codes.FailedPrecondition, "tailrace: --operator-role %q does not exist (create it with `etcdctl role add`)", role)
+		}
 		if next.FeatureVersion > current.FeatureVersion {
 			if err := s.checkMembersHave(ctx, next.FeatureVersion); err != nil {
 				return nil, err

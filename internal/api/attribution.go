@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"net"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/api/usage"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
@@ -23,22 +21,10 @@ import (
 // usageRowCount is the number of sources that GetUsage returns for each measure.
 const usageRowCount = 100
 
-// GetUsage needs the root role. It also works while the log is slow.
-func (s *adminService) GetUsage(ctx context.Context, request *adminpb.UsageRequest) (*adminpb.UsageResponse, error) {
-	if _, err := s.authorizeDiagnostic(ctx, (*auth.State).CheckAdmin); err != nil {
-		return nil, err
-	}
-	depth := min(cmp.Or(request.PrefixDepth, usage.DefaultPrefixDepth), usage.MaxPrefixDepth)
-	response, err := s.usageResponses.getResult(ctx, depth, func() *adminpb.UsageResponse {
-		return adminpb.NewUsageResponse(s.memberID, s.usage.BuildReport(time.Now(), int(depth)), usageRowCount)
-	})
-	return response, err
-}
-
 // runUsageWindows ages the usage, and renews the budget of the slow-request log, until ctx ends.
 func (s *Server) runUsageWindows(ctx context.Context) {
 	wakeup.RunPeriodically(ctx, usage.WindowInterval, func(time.Time) {
-		s.usage.Rotate(time.Now())
+		s.usage.Rotate(time.Now(), s.listener.usageHistory)
 		s.finishSlowCallPeriod()
 	})
 }

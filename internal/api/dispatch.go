@@ -39,12 +39,15 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		case grpc_health_v1.Health_Check_FullMethodName: // Overload is no reason to restart a member.
 		case pb.KV_Range_FullMethodName, pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName:
 			handler = r.wrapKVCall(handler)
-		case pb.Maintenance_Status_FullMethodName, pb.Cluster_MemberList_FullMethodName:
+		case pb.Maintenance_Status_FullMethodName, pb.Cluster_MemberList_FullMethodName,
+			adminpb.Operator_GetSession_FullMethodName, adminpb.Operator_ListWatchers_FullMethodName:
 			handler = r.limitRate(r.wrapShortCall(handler, admission.LocalSlots))
 		case adminpb.Admin_GetUsage_FullMethodName: // No rate keeps an operator from seeing the load, or from changing that rate.
 			handler = r.wrapShortCall(handler, admission.LocalSlots)
 		case adminpb.Admin_ExtendToken_FullMethodName: // It is a proxy's call, so it does not count toward the user's rate.
 			handler = r.wrapShortCall(handler, admission.LocalSlots)
+		case adminpb.Operator_GetStatus_FullMethodName, adminpb.Operator_FindRevision_FullMethodName: // They may wait for the bucket, and the Archive bounds their work.
+			handler = r.limitRate(r.wrapShortCall(r.wrapLongCall(handler), admission.StoreSlots))
 		case adminpb.Admin_UpdateSettings_FullMethodName:
 			handler = r.wrapShortCall(handler, admission.StoreSlots)
 		default:

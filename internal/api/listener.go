@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api/clientport"
 	"github.com/nilvane/tailrace/internal/api/gateway"
 	"github.com/nilvane/tailrace/internal/api/lock"
+	"github.com/nilvane/tailrace/internal/api/usage"
 	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
@@ -62,6 +63,8 @@ type Listener struct {
 	// a restore, also start while authentication is disabled, and refuse each remote call.
 	hasCheckedAuth bool
 	lockCleanups   lock.PendingCleanups
+	// usageHistory outlives a Server, because the load that it shows may have made the member lag.
+	usageHistory *usage.History
 
 	serverMutex sync.Mutex
 	server      *Server // nil while no generation is ready
@@ -81,7 +84,7 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 	l := &Listener{
 		jwtVerifier: verifier, config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer), tagKey: newTagKey(time.Now()),
 		budget: options.Clients, clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),
-		httpClients: clientport.NewRouter(options.Logger, options.Clients),
+		httpClients: clientport.NewRouter(options.Logger, options.Clients), usageHistory: usage.NewHistory(time.Now()),
 	}
 	options.Registerer.MustRegister(admissionCollector{l}, usageCollector{l})
 	if err := l.openPorts(options.Registerer); err != nil {

@@ -51,10 +51,10 @@ func TestJSONIsChargedForItsObjectsBeforeItIsDecoded(t *testing.T) {
 	require.Equal(t, http.StatusTooManyRequests, statusCode, body)
 }
 
-func TestListOriginsReservesMemoryForItsResponse(t *testing.T) {
+func TestListLeasesReservesMemoryForItsResponse(t *testing.T) {
 	f, clients := startFixture(t), budget.NewClients(testLimits)
 	ctx, cancel := context.WithCancel(budget.WithClient(t.Context(), clients.Admit(netip.Addr{}, func() {})))
 	defer cancel()
-	require.NoError(t, getError((&historyService{f.server}).ListOrigins(ctx, &adminpb.OriginsRequest{})))
+	require.NoError(t, getError(newOperatorService(f.server).ListLeases(ctx, &adminpb.LeasesRequest{})))
 	require.Greater(t, clients.GetStatistics().ResponseBytes, int64(1<<20))
 }

@@ -23,6 +23,11 @@ const (
 	topicLoginBacklog  peerTopic = 5
 )
 
+const (
+	topicQuery  peerTopic = 32
+	topicAnswer peerTopic = 33
+)
+
 // IsPeerMessage reports whether a message from a peer is for Listener.ReceivePeerMessage.
 func IsPeerMessage(message []byte) bool {
 	return len(message) > len(peerMessagePrefix) && bytes.HasPrefix(message, []byte(peerMessagePrefix))
@@ -43,6 +48,10 @@ func (l *Listener) ReceivePeerMessage(memberID uint64, message []byte) {
 		server.renewals.receiveHedgeRequests(memberID, payload)
 	case topicHedgeResults:
 		server.renewals.receiveHedgeResults(memberID, payload)
+	case topicQuery:
+		server.receivePeerQuery(memberID, payload)
+	case topicAnswer:
+		server.receivePeerAnswer(memberID, payload)
 	case topicLoginBacklog:
 		server.backend.Leases().SuspendFor(loginSuspension)
 	}

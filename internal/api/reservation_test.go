@@ -75,7 +75,7 @@ func TestConcurrentAndCanceledCallsEndAndReleaseTheirMemory(t *testing.T) {
 	requests := []*pb.RangeRequest{{}, {Key: []byte("name")}, request, sorted}
 	services := []*grpc.ServiceDesc{
 		&pb.KV_ServiceDesc, &pb.Watch_ServiceDesc, &pb.Lease_ServiceDesc, &pb.Cluster_ServiceDesc, &pb.Maintenance_ServiceDesc, &pb.Auth_ServiceDesc,
-		&concurrencypb.Lock_ServiceDesc, &concurrencypb.Election_ServiceDesc, &adminpb.Admin_ServiceDesc, &adminpb.History_ServiceDesc, &grpc_health_v1.Health_ServiceDesc,
+		&concurrencypb.Lock_ServiceDesc, &concurrencypb.Election_ServiceDesc, &adminpb.Admin_ServiceDesc, &adminpb.Operator_ServiceDesc, &grpc_health_v1.Health_ServiceDesc,
 	}
 	var methods []string
 	for _, service := range services {

@@ -76,8 +76,9 @@ type Generation struct {
 	Zone      string
 	// SendToPeers, unless nil, sends a message to every peer without blocking.
 	SendToPeers func(message []byte)
-	// Peers may be nil.
-	Peers Peers
+	// Peers and Archive may be nil.
+	Peers   Peers
+	Archive Archive
 	// EstimateStoreTime may be nil.
 	EstimateStoreTime func() time.Time
 	// ReplacePeerCA stores a new CA, and adopts it.
@@ -108,8 +109,9 @@ type Server struct {
 	tokens  *tokenCache
 	waiting waitingCalls
 
-	usage          *usage.Recorder
-	usageResponses *sharedResults[uint32, *adminpb.UsageResponse]
+	usage   *usage.Recorder
+	queries *memberQueries
+	archive Archive // may be nil
 	// slowCallCount counts the slow calls in the present window of usage.
 	slowCallCount atomic.Int64
 
@@ -155,7 +157,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.gateway = gateway.New(codec{}, maxJSONMessageBytes, metadataKeys)
 	s.gateway.SetPaceFunc(s.payForJSON)
 	s.gateway.SetPriorities(priorityByPath)
-	s.usageResponses = newSharedResults[uint32, *adminpb.UsageResponse]()
+	s.queries, s.archive = newMemberQueries(), generation.Archive
 	s.grpc = transport.New(transport.Config{
 		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
 		RetryKey: requestIDKey, MaxRetryMessageBytes: command.MaxRequestBytesLimit + messageOverheadBytes,
@@ -175,6 +177,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })
 	s.tasks.Go(func() { s.tokens.runEviction(s.drainCtx) })
 	s.tasks.Go(func() { s.runUsageWindows(s.drainCtx) })
+	s.tasks.Go(func() { s.runMemberQueries(s.drainCtx) })
 	s.startUserRates()
 	s.admissionTask.Go(func() { s.admission.Run(s.abortCtx) })
 	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
@@ -198,7 +201,7 @@ func (s *Server) registerServices(registrar grpc.ServiceRegistrar) {
 	concurrencypb.RegisterLockServer(registrar, s.locks)
 	concurrencypb.RegisterElectionServer(registrar, s.locks)
 	adminpb.RegisterAdminServer(registrar, &adminService{s})
-	adminpb.RegisterHistoryServer(registrar, &historyService{s})
+	adminpb.RegisterOperatorServer(registrar, newOperatorService(s))
 	grpc_health_v1.RegisterHealthServer(registrar, healthService{s.health})
 }
 

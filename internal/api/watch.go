@@ -67,7 +67,11 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 			s.server.completeHeader(&message.header)
 			return stream.SendMsg(message)
 		},
-		Authorize:         func(key, rangeEnd []byte) error { return s.server.authorizeRead(ctx, key, rangeEnd) },
+		Authorize: func(key, rangeEnd []byte) error { return s.server.authorizeRead(ctx, key, rangeEnd) },
+		Identify: func() watch.Owner {
+			source := s.server.getSource(ctx, nil)
+			return watch.Owner{User: source.User, Host: source.Host}
+		},
 		ProgressInterval:  s.server.config.WatchProgressNotifyInterval,
 		FragmentBytes:     maxMessageBytes,
 		TracksPositions:   tracksPositions,

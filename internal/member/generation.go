@@ -138,7 +138,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	for g.lag.waitForMustLeave(servingCtx, false) {
 		server, err := m.listener.Serve(api.Generation{
 			Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id, Zone: m.config.Zone, SendToPeers: m.peers.sendToAll,
-			ReplacePeerCA: m.replacePeerCA, EstimateStoreTime: m.store.EstimateTime, Peers: renewalPeers{&m.peers, &g.lag},
+			ReplacePeerCA: m.replacePeerCA, EstimateStoreTime: m.store.EstimateTime, Peers: renewalPeers{&m.peers, &g.lag}, Archive: m.newArchive(g),
 		})
 		if err != nil {
 			return err

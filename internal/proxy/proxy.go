@@ -49,7 +49,7 @@ const (
 
 var services = []*grpc.ServiceDesc{
 	&pb.KV_ServiceDesc, &pb.Watch_ServiceDesc, &pb.Lease_ServiceDesc, &pb.Cluster_ServiceDesc, &pb.Maintenance_ServiceDesc, &pb.Auth_ServiceDesc,
-	&concurrencypb.Lock_ServiceDesc, &concurrencypb.Election_ServiceDesc, &adminpb.Admin_ServiceDesc, &adminpb.History_ServiceDesc,
+	&concurrencypb.Lock_ServiceDesc, &concurrencypb.Election_ServiceDesc, &adminpb.Admin_ServiceDesc, &adminpb.Operator_ServiceDesc,
 	&grpc_health_v1.Health_ServiceDesc,
 }
 

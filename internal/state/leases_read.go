@@ -1,7 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -68,4 +71,40 @@ func (m *Machine) LeaseLeases(ctx context.Context, identity auth.Identity, maxBy
 	defer view.Close()
 	response := &pb.LeaseLeasesResponse{Header: &pb.ResponseHeader{Revision: view.Stats().Revision}, Leases: make([]*pb.LeaseStatus, 0, expectedCount)}
 	return response, scanLeases(pacer.wrapReader(view), func(lease Lease) { response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID}) })
+}
+
+// ScanLeases is a long read of one revision. It checks no permission. It visits the leases from firstID on, in unsigned
+// order, each with up to keyLimit of its keys, until visit returns false.
+func (m *Machine) ScanLeases(ctx context.Context, firstID int64, keyLimit int, visit func(lease Lease, keys [][]byte) bool) error {
+	view, err := m.store.NewView()
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	pacer := m.newPacer(ctx)
+	defer pacer.releaseSlot()
+	reader := pacer.wrapReader(view)
+	err = scanRecords(reader, formatLeaseKey(prefixLease, firstID, nil), []byte{prefixLease + 1}, func(record, value []byte) error {
+		lease := Lease{ID: int64(binary.BigEndian.Uint64(record[1:]))}
+		if err := decodeRecord(record, value, lease.decode); err != nil || !pacer.advance(seekCost) {
+			return cmp.Or(err, pacer.err)
+		}
+		var keys [][]byte
+		if err := scanAttachedKeys(reader, getAttachmentRange(lease.ID), func(key []byte) error {
+			if keys = append(keys, slices.Clone(key)); len(keys) == keyLimit {
+				return errScanEnded
+			}
+			return nil
+		}); err != nil && !errors.Is(err, errScanEnded) {
+			return err
+		}
+		if !visit(lease, keys) {
+			return errScanEnded
+		}
+		return nil
+	})
+	if errors.Is(err, errScanEnded) {
+		return nil
+	}
+	return err
 }

@@ -84,6 +84,14 @@ func (l *originList) add(added Origins) {
 	}
 }
 
+// GetOriginsStart returns the revision above which ListOrigins knows all.
+func (m *Machine) GetOriginsStart() int64 {
+	l := &m.applier.origins
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.startRevision
+}
+
 // ListOrigins returns those of the first limit entries that created a revision above afterRevision and have
 // a date above afterDate. It returns false if one may precede Open, or have been forgotten,
 // or if the clocks disagree on whether an entry follows afterDate.

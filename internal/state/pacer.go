@@ -42,6 +42,16 @@ func (m *Machine) ScanPaced(ctx context.Context, view *mvcc.View, keys mvcc.Quer
 	return pacer.wrapReader(view).Scan(keys, visit)
 }
 
+// ReadEventsPaced is ReadEvents, as one turn of a long read.
+func (m *Machine) ReadEventsPaced(ctx context.Context, query mvcc.EventQuery) (mvcc.EventResult, error) {
+	pacer := m.newPacer(ctx)
+	defer pacer.releaseSlot()
+	if !pacer.advance(sliceKeys) {
+		return mvcc.EventResult{}, pacer.err
+	}
+	return m.store.ReadEvents(query)
+}
+
 // wrapReader returns a Reader of view whose Scan and ScanMetadata advance p, and return its error.
 func (p *readPacer) wrapReader(view mvcc.Reader) mvcc.Reader {
 	return pacedReader{mvcc.WithPacing(view, p.advanceScan), p}

@@ -67,6 +67,8 @@ type rules struct {
 
 	// usesAgeClock ages data by logged monotonic time. The clock starts with the next entry: see hasAgeClock.
 	usesAgeClock bool
+	// recordsLockCreators stores the user, address and date of a lock's key in its attachment.
+	recordsLockCreators bool
 }
 
 func newRules(settings *command.Settings) (r rules) {
@@ -105,6 +107,9 @@ func newRules(settings *command.Settings) (r rules) {
 	}
 	if settings.FeatureVersion >= command.FeatureAgeClock {
 		r.usesAgeClock = true
+	}
+	if settings.FeatureVersion >= command.FeatureOperator {
+		r.recordsLockCreators = true
 	}
 	return r
 }

@@ -11,24 +11,31 @@ import (
 )
 
 const (
-	withdrawalsFormatVersion = 1
+	// An attachment has the second format only if it has a creator.
+	withdrawalsFormatVersion, creatorFormatVersion = 1, 2
 	// maxWithdrawnRuns is an apply rule. Each gap between runs is a call that
 	// succeeded or still waits. A withdrawal past the limit keeps the key, which is safe.
 	maxWithdrawnRuns = 64
 )
 
-// withdrawals lists the withdrawn versions of one key. It is the value of the
-// key's attachment to its lease, so it is removed with the key.
-type withdrawals struct {
+// attachment is the value of the record that attaches a key to its lease, so it is removed with the key.
+type attachment struct {
+	// creator is nil unless recordLockCreator has set it.
+	creator        *Creator
 	createRevision int64
-	// runs are sorted, and neither overlap nor touch.
+	// runs are the withdrawn versions. They are sorted, and neither overlap nor touch.
 	runs []versionRun
 }
 
 type versionRun struct{ first, last int64 }
 
-func (s *withdrawals) encode(w *codec.Writer) {
-	w.WriteUint(withdrawalsFormatVersion)
+func (s *attachment) encode(w *codec.Writer) {
+	if s.creator == nil {
+		w.WriteUint(withdrawalsFormatVersion)
+	} else {
+		w.WriteUint(creatorFormatVersion)
+		s.creator.encode(w)
+	}
 	w.WriteInt(s.createRevision)
 	codec.WriteList(w, s.runs, func(w *codec.Writer, run versionRun) {
 		w.WriteInt(run.first)
@@ -36,18 +43,20 @@ func (s *withdrawals) encode(w *codec.Writer) {
 	})
 }
 
-func (s *withdrawals) decode(r *codec.Reader) {
+func (s *attachment) decode(r *codec.Reader) {
 	if !r.HasMore() {
-		return // An attachment is empty until the first withdrawal.
+		return // An attachment is empty until it has a creator or a withdrawal.
 	}
-	if version := r.ReadUint(); version != withdrawalsFormatVersion {
-		r.Fail(fmt.Errorf("%w: withdrawals version %d", mvcc.ErrUnknownFormat, version))
+	if version := r.ReadUint(); version == creatorFormatVersion {
+		s.creator = decodeCreator(r)
+	} else if version != withdrawalsFormatVersion {
+		r.Fail(fmt.Errorf("%w: attachment version %d", mvcc.ErrUnknownFormat, version))
 	}
 	s.createRevision = r.ReadInt()
 	s.runs = codec.ReadList(r, func() versionRun { return versionRun{r.ReadInt(), r.ReadInt()} })
 }
 
-func (s *withdrawals) addVersion(version int64) {
+func (s *attachment) addVersion(version int64) {
 	added, start := versionRun{version, version}, 0
 	for start < len(s.runs) && s.runs[start].last < version-1 {
 		start++
@@ -69,12 +78,12 @@ func (a *applier) withdrawCandidate(withdrawal *command.Withdrawal) error {
 		return err
 	}
 	recordKey := formatLeaseKey(prefixAttachment, current.Lease, withdrawal.Key)
-	var withdrawn withdrawals
+	var withdrawn attachment
 	if isAttached, err := readRecord(a.batch, recordKey, withdrawn.decode); err != nil || !isAttached {
 		return err
 	}
 	if withdrawn.createRevision != current.CreateRevision {
-		withdrawn = withdrawals{createRevision: current.CreateRevision}
+		withdrawn = attachment{creator: withdrawn.creator, createRevision: current.CreateRevision}
 	}
 	withdrawn.addVersion(withdrawal.Version)
 	if withdrawn.runs[0] == (versionRun{1, current.Version}) {
@@ -99,7 +108,7 @@ func (m *Machine) CheckWithdrawn(withdrawal *command.Withdrawal) error {
 	if err != nil || current.GetCreateRevision() != withdrawal.CreateRevision {
 		return err
 	}
-	var withdrawn withdrawals
+	var withdrawn attachment
 	isAttached, err := readRecord(view, formatLeaseKey(prefixAttachment, current.Lease, withdrawal.Key), withdrawn.decode)
 	isRecorded := slices.ContainsFunc(withdrawn.runs, func(run versionRun) bool { return run.first <= withdrawal.Version && withdrawal.Version <= run.last })
 	if err == nil && isAttached && !isRecorded {

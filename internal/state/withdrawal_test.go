@@ -49,7 +49,7 @@ func TestKeyExistsExactlyWhileOnePutIsNotWithdrawn(t *testing.T) {
 }
 
 func TestWithdrawnVersionsTakeBoundedSpace(t *testing.T) {
-	var withdrawn withdrawals
+	var withdrawn attachment
 	for version := int64(2); version < 1000; version += 2 {
 		withdrawn.addVersion(version)
 	}

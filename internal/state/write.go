@@ -83,6 +83,7 @@ func (a *applier) executePut(request *pb.PutRequest) (*pb.PutResponse, error) {
 	if previous.GetLease() != leaseID {
 		a.batch.DetachKey(previous.GetLease(), request.Key)
 		a.batch.AttachKey(leaseID, request.Key)
+		a.recordLockCreator(leaseID, request.Key)
 	}
 	a.updateHash(hashBytes(request.Key), hashBytes(value), leaseID, previous.GetModRevision(), previous.GetVersion())
 	if !budget.needsResponse() {

@@ -55,5 +55,5 @@ func BenchmarkUndo(b *testing.B) {
 	b.ReportMetric(timeCommand("history", "/routes/", "--prefix", "--since", since), "history-s")
 	b.ReportMetric(timeCommand("restore", backup.Name(), "--store", "s3://tailrace/plain"), "plain-restore-s")
 	b.ReportMetric(timeCommand("restore", "--from", devcluster.StoreURL, "--revision", fmt.Sprint((revision+lastRevision)/2), "--store", "s3://tailrace/fork"), "restore-s")
-	b.ReportMetric(timeCommand("revert", "/routes/", "--prefix", "--revision", fmt.Sprint(revision), "--yes", endpoints), "revert-s")
+	b.ReportMetric(timeCommand("revert", "/routes/", "--prefix", "--revision", fmt.Sprint(revision), "--yes", "--allow-split", endpoints), "revert-s")
 }

@@ -1,7 +1,6 @@
 package undo_test
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -9,12 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc"
 
-	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/ops/history"
-	"github.com/nilvane/tailrace/internal/ops/replay"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -37,33 +33,13 @@ func TestRestoreToRevisionHasAuthChangesUpToTheNext(t *testing.T) {
 	checkRestore("earlier")
 }
 
-// silentStream receives nothing, like the watch of a member that has lost the store.
-type silentStream struct{ grpc.ClientStream }
-
-func (s silentStream) RecvMsg(any) error {
-	<-s.Context().Done()
-	return s.Context().Err()
-}
-
-func TestHistoryReplaysIfTheWatchStalls(t *testing.T) {
+func TestHistoryReplaysIfTheMemberHasLostTheStore(t *testing.T) {
 	f := startFixture(t, 1, time.Hour)
 	revision := f.putKey("key", "value")
-	client := testcluster.NewClient(t, clientv3.Config{Endpoints: f.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(
-		func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-			stream, err := open(ctx, description, conn, method, options...)
-			return silentStream{stream}, err
-		})}})
-	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout/2)
-	defer cancel()
-	var revisions []int64
-	require.NoError(t, history.List(ctx, f.openSource(), client, t.TempDir(), history.Query{
-		Filter: replay.Filter{Keys: keyrange.Range{Key: []byte("key")}, Since: time.Now().Add(-time.Hour)},
-		Visit: func(change history.Change) error {
-			revisions = append(revisions, change.Revision)
-			return nil
-		},
-	}))
-	assert.Equal(t, []int64{revision}, revisions)
+	f.CutFromStore(devstore.FailureTimeout, f.Members[0])
+	changes := f.listChanges("key", f.formatEndpointsFlag())
+	require.Len(t, changes, 1)
+	assert.Equal(t, revision, changes[0].Revision)
 }
 
 func TestHistoryByUserReportsThatEntriesAreTruncated(t *testing.T) {

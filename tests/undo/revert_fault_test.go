@@ -46,6 +46,7 @@ func TestDelayedAttemptOfRevertHasNoEffect(t *testing.T) {
 		})}})
 	plan := testassert.RequireOK(revert.NewPlan(ctx, revert.Options{
 		Source: f.openSource(), Client: client, Keys: keyrange.Range{Key: []byte("key")}, Target: replay.Point{Revision: revision}, Directory: t.TempDir(),
+		TransactionLimit: revert.TransactionSize{KeyCount: command.MaxTxnOperations, ByteCount: command.MaxRequestBytes},
 	}))(t)
 	delaysNextCall = true
 	require.Equal(t, revert.Outcome{Written: 1}, testassert.RequireOK(plan.Apply(ctx, nil))(t))
@@ -70,7 +71,7 @@ func TestRevertFitsTheClusterLimits(t *testing.T) {
 	revision := f.putKey("/routes/!", strings.Repeat("x", maxRequestBytes-20))
 	testassert.RequireOK(f.client.Delete(t.Context(), "/routes/", clientv3.WithPrefix()))(t)
 
-	output, err := f.runRevert("--revision", fmt.Sprint(revision), "--yes")
+	output, err := f.runRevert("--revision", fmt.Sprint(revision), "--yes", "--allow-split")
 	require.ErrorContains(t, err, "raise --max-request-bytes")
 	assert.Contains(t, output, `skip-too-large "/routes/!"`)
 	assert.Equal(t, expected, f.readValues("/routes/"))

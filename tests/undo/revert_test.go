@@ -18,7 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
-var planFlagsPattern = regexp.MustCompile(`--revision \d+ --preview-revision \d+ --yes`)
+var planFlagsPattern = regexp.MustCompile(`--revision \d+ --preview-revision \d+ --yes( --allow-split)?`)
 
 func (f *fixture) runRevert(flags ...string) (string, error) {
 	return runCommand(f.t, f.Store, slices.Concat([]string{"revert", "/routes/", "--prefix", f.formatEndpointsFlag()}, flags)...)
@@ -51,10 +51,11 @@ func TestRevertRestoresCompactedPrefixAndSparesLocksAndNewWrites(t *testing.T) {
 	preview := testassert.RequireOK(f.runRevert("--at", beforeMistake))(t)
 	for _, line := range []string{
 		`update "/routes/001": (5 bytes) -> (7 bytes)`, `create "/routes/\xff\n": absent -> (0 bytes)`, `delete "/routes/added"`,
-		`skip-leased "/routes/old-lock"`, `skip-leased "/routes/new-lock"`, "100 keys to create, 1 to update, 1 to delete, and 2 leased keys", "not atomic",
+		`skip-leased "/routes/old-lock"`, `skip-leased "/routes/new-lock"`, "100 keys to create, 1 to update, 1 to delete, and 2 leased keys",
 	} {
 		assert.Contains(t, preview, line)
 	}
+	assert.NotContains(t, preview, "not atomic")
 	require.Equal(t, beforePreview, f.readValues("/routes"))
 
 	changedValues := map[string]string{"/routes/001": "newer", "/routes/002": "newer", "/routes/added": "newer", "/routes/later": "newer"}

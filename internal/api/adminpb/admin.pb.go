@@ -46,7 +46,9 @@ type Settings struct {
 	UserRates    map[string]int64 `protobuf:"bytes,20,rep,name=user_rates,json=userRates,proto3" json:"user_rates,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	PrefixQuotas map[string]int64 `protobuf:"bytes,21,rep,name=prefix_quotas,json=prefixQuotas,proto3" json:"prefix_quotas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// This needs feature version 5.
-	ClusterName   *string `protobuf:"bytes,24,opt,name=cluster_name,json=clusterName,proto3,oneof" json:"cluster_name,omitempty"`
+	ClusterName *string `protobuf:"bytes,24,opt,name=cluster_name,json=clusterName,proto3,oneof" json:"cluster_name,omitempty"`
+	// This needs feature version 5 too.
+	OperatorRole  *string `protobuf:"bytes,30,opt,name=operator_role,json=operatorRole,proto3,oneof" json:"operator_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *Settings) GetPrefixQuotas() map[string]int64 {
 func (x *Settings) GetClusterName() string {
 	if x != nil && x.ClusterName != nil {
 		return *x.ClusterName
+	}
+	return ""
+}
+
+func (x *Settings) GetOperatorRole() string {
+	if x != nil && x.OperatorRole != nil {
+		return *x.OperatorRole
 	}
 	return ""
 }
@@ -393,7 +402,11 @@ func (x *ExtendTokenResponse) GetTtlNanoseconds() int64 {
 type UsageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// prefix_depth is the number of directories by which keys are grouped. Zero selects 2.
-	PrefixDepth   uint32 `protobuf:"varint,1,opt,name=prefix_depth,json=prefixDepth,proto3" json:"prefix_depth,omitempty"`
+	PrefixDepth uint32 `protobuf:"varint,1,opt,name=prefix_depth,json=prefixDepth,proto3" json:"prefix_depth,omitempty"`
+	// window_seconds, unless 0, selects the peaks of that many recent seconds, up to 3600. prefix_depth is then at most 4.
+	WindowSeconds uint32 `protobuf:"varint,2,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
+	// all_members adds the load of each member that answers over its peer link.
+	AllMembers    bool `protobuf:"varint,3,opt,name=all_members,json=allMembers,proto3" json:"all_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,14 +448,31 @@ func (x *UsageRequest) GetPrefixDepth() uint32 {
 	return 0
 }
 
+func (x *UsageRequest) GetWindowSeconds() uint32 {
+	if x != nil {
+		return x.WindowSeconds
+	}
+	return 0
+}
+
+func (x *UsageRequest) GetAllMembers() bool {
+	if x != nil {
+		return x.AllMembers
+	}
+	return false
+}
+
 // UsageResponse holds estimates from a sample of calls. Each list has the heaviest sources by each rate.
 type UsageResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MemberId      uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	Total         *UsageRow              `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
-	Users         []*UsageRow            `protobuf:"bytes,3,rep,name=users,proto3" json:"users,omitempty"`
-	Hosts         []*UsageRow            `protobuf:"bytes,4,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	Prefixes      []*UsageRow            `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MemberId uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Total    *UsageRow              `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	Users    []*UsageRow            `protobuf:"bytes,3,rep,name=users,proto3" json:"users,omitempty"`
+	Hosts    []*UsageRow            `protobuf:"bytes,4,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	Prefixes []*UsageRow            `protobuf:"bytes,5,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Coverage *Coverage              `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// With window_seconds, start_date is the date, in Unix milliseconds, from which every included member has records.
+	StartDate     int64 `protobuf:"varint,7,opt,name=start_date,json=startDate,proto3" json:"start_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +542,133 @@ func (x *UsageResponse) GetPrefixes() []*UsageRow {
 	return nil
 }
 
+func (x *UsageResponse) GetCoverage() *Coverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *UsageResponse) GetStartDate() int64 {
+	if x != nil {
+		return x.StartDate
+	}
+	return 0
+}
+
+// Coverage says which members a response includes.
+type Coverage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberIds     []uint64               `protobuf:"varint,1,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
+	Missing       []*MissingMember       `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coverage) Reset() {
+	*x = Coverage{}
+	mi := &file_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coverage) ProtoMessage() {}
+
+func (x *Coverage) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
+func (*Coverage) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Coverage) GetMemberIds() []uint64 {
+	if x != nil {
+		return x.MemberIds
+	}
+	return nil
+}
+
+func (x *Coverage) GetMissing() []*MissingMember {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+type MissingMember struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingMember) Reset() {
+	*x = MissingMember{}
+	mi := &file_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingMember) ProtoMessage() {}
+
+func (x *MissingMember) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingMember.ProtoReflect.Descriptor instead.
+func (*MissingMember) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MissingMember) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MissingMember) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MissingMember) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // UsageRow holds the rates of one source, per second.
 type UsageRow struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -522,15 +679,17 @@ type UsageRow struct {
 	Bytes  float64                `protobuf:"fixed64,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Events float64                `protobuf:"fixed64,6,opt,name=events,proto3" json:"events,omitempty"`
 	// throttled counts the calls that waited for their share or rate, and refused those that got ResourceExhausted.
-	Throttled     float64 `protobuf:"fixed64,7,opt,name=throttled,proto3" json:"throttled,omitempty"`
-	Refused       float64 `protobuf:"fixed64,8,opt,name=refused,proto3" json:"refused,omitempty"`
+	Throttled float64 `protobuf:"fixed64,7,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	Refused   float64 `protobuf:"fixed64,8,opt,name=refused,proto3" json:"refused,omitempty"`
+	// With window_seconds, each rate is the sum of the members' highest means over 10 s, and peak_date starts the busiest 10 s.
+	PeakDate      int64 `protobuf:"varint,9,opt,name=peak_date,json=peakDate,proto3" json:"peak_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +701,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +714,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UsageRow) GetName() []byte {
@@ -614,12 +773,20 @@ func (x *UsageRow) GetRefused() float64 {
 	return 0
 }
 
+func (x *UsageRow) GetPeakDate() int64 {
+	if x != nil {
+		return x.PeakDate
+	}
+	return 0
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\xda\t\n" +
+	"tailracepb\x1a\x1cgoogle/api/annotations.proto\"\x96\n" +
+	"\n" +
 	"\bSettings\x12,\n" +
 	"\x0ffeature_version\x18\x01 \x01(\x04H\x00R\x0efeatureVersion\x88\x01\x01\x12,\n" +
 	"\x0fauto_compaction\x18\x02 \x01(\bH\x01R\x0eautoCompaction\x88\x01\x01\x12G\n" +
@@ -640,7 +807,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"user_rates\x18\x14 \x03(\v2#.tailracepb.Settings.UserRatesEntryR\tuserRates\x12K\n" +
 	"\rprefix_quotas\x18\x15 \x03(\v2&.tailracepb.Settings.PrefixQuotasEntryR\fprefixQuotas\x12&\n" +
-	"\fcluster_name\x18\x18 \x01(\tH\rR\vclusterName\x88\x01\x01\x1a<\n" +
+	"\fcluster_name\x18\x18 \x01(\tH\rR\vclusterName\x88\x01\x01\x12(\n" +
+	"\roperator_role\x18\x1e \x01(\tH\x0eR\foperatorRole\x88\x01\x01\x1a<\n" +
 	"\x0eUserRatesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
@@ -660,7 +828,8 @@ const file_admin_proto_rawDesc = "" +
 	"\f_max_txn_opsB\x14\n" +
 	"\x12_max_request_bytesB\x1e\n" +
 	"\x1c_recovery_window_nanosecondsB\x0f\n" +
-	"\r_cluster_name\"K\n" +
+	"\r_cluster_nameB\x10\n" +
+	"\x0e_operator_role\"K\n" +
 	"\x11RotateKeysRequest\x126\n" +
 	"\x17allow_unconditional_put\x18\x01 \x01(\bR\x15allowUnconditionalPut\"B\n" +
 	"\x12RotateKeysResponse\x12,\n" +
@@ -670,15 +839,29 @@ const file_admin_proto_rawDesc = "" +
 	"\textension\x18\x02 \x01(\tR\textension\"\\\n" +
 	"\x13ExtendTokenResponse\x12\x1c\n" +
 	"\textension\x18\x01 \x01(\tR\textension\x12'\n" +
-	"\x0fttl_nanoseconds\x18\x02 \x01(\x03R\x0ettlNanoseconds\"1\n" +
+	"\x0fttl_nanoseconds\x18\x02 \x01(\x03R\x0ettlNanoseconds\"y\n" +
 	"\fUsageRequest\x12!\n" +
-	"\fprefix_depth\x18\x01 \x01(\rR\vprefixDepth\"\xe2\x01\n" +
+	"\fprefix_depth\x18\x01 \x01(\rR\vprefixDepth\x12%\n" +
+	"\x0ewindow_seconds\x18\x02 \x01(\rR\rwindowSeconds\x12\x1f\n" +
+	"\vall_members\x18\x03 \x01(\bR\n" +
+	"allMembers\"\xb3\x02\n" +
 	"\rUsageResponse\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12*\n" +
 	"\x05total\x18\x02 \x01(\v2\x14.tailracepb.UsageRowR\x05total\x12*\n" +
 	"\x05users\x18\x03 \x03(\v2\x14.tailracepb.UsageRowR\x05users\x12*\n" +
 	"\x05hosts\x18\x04 \x03(\v2\x14.tailracepb.UsageRowR\x05hosts\x120\n" +
-	"\bprefixes\x18\x05 \x03(\v2\x14.tailracepb.UsageRowR\bprefixes\"\xc8\x01\n" +
+	"\bprefixes\x18\x05 \x03(\v2\x14.tailracepb.UsageRowR\bprefixes\x120\n" +
+	"\bcoverage\x18\x06 \x01(\v2\x14.tailracepb.CoverageR\bcoverage\x12\x1d\n" +
+	"\n" +
+	"start_date\x18\a \x01(\x03R\tstartDate\"^\n" +
+	"\bCoverage\x12\x1d\n" +
+	"\n" +
+	"member_ids\x18\x01 \x03(\x04R\tmemberIds\x123\n" +
+	"\amissing\x18\x02 \x03(\v2\x19.tailracepb.MissingMemberR\amissing\"I\n" +
+	"\rMissingMember\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\xe5\x01\n" +
 	"\bUsageRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05calls\x18\x02 \x01(\x01R\x05calls\x12\x16\n" +
@@ -687,7 +870,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x05bytes\x18\x05 \x01(\x01R\x05bytes\x12\x16\n" +
 	"\x06events\x18\x06 \x01(\x01R\x06events\x12\x1c\n" +
 	"\tthrottled\x18\a \x01(\x01R\tthrottled\x12\x18\n" +
-	"\arefused\x18\b \x01(\x01R\arefused2\x89\x03\n" +
+	"\arefused\x18\b \x01(\x01R\arefused\x12\x1b\n" +
+	"\tpeak_date\x18\t \x01(\x03R\bpeakDate2\x89\x03\n" +
 	"\x05Admin\x12^\n" +
 	"\x0eUpdateSettings\x12\x14.tailracepb.Settings\x1a\x14.tailracepb.Settings\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v3/tailrace/settings\x12^\n" +
 	"\bGetUsage\x12\x18.tailracepb.UsageRequest\x1a\x19.tailracepb.UsageResponse\"\x1d\x82\xd3\xe4\x93\x02\x17:\x01*\"\x12/v3/tailrace/usage\x12p\n" +
@@ -707,7 +891,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_admin_proto_goTypes = []any{
 	(*Settings)(nil),            // 0: tailracepb.Settings
 	(*RotateKeysRequest)(nil),   // 1: tailracepb.RotateKeysRequest
@@ -716,30 +900,34 @@ var file_admin_proto_goTypes = []any{
 	(*ExtendTokenResponse)(nil), // 4: tailracepb.ExtendTokenResponse
 	(*UsageRequest)(nil),        // 5: tailracepb.UsageRequest
 	(*UsageResponse)(nil),       // 6: tailracepb.UsageResponse
-	(*UsageRow)(nil),            // 7: tailracepb.UsageRow
-	nil,                         // 8: tailracepb.Settings.UserRatesEntry
-	nil,                         // 9: tailracepb.Settings.PrefixQuotasEntry
+	(*Coverage)(nil),            // 7: tailracepb.Coverage
+	(*MissingMember)(nil),       // 8: tailracepb.MissingMember
+	(*UsageRow)(nil),            // 9: tailracepb.UsageRow
+	nil,                         // 10: tailracepb.Settings.UserRatesEntry
+	nil,                         // 11: tailracepb.Settings.PrefixQuotasEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	8,  // 0: tailracepb.Settings.user_rates:type_name -> tailracepb.Settings.UserRatesEntry
-	9,  // 1: tailracepb.Settings.prefix_quotas:type_name -> tailracepb.Settings.PrefixQuotasEntry
-	7,  // 2: tailracepb.UsageResponse.total:type_name -> tailracepb.UsageRow
-	7,  // 3: tailracepb.UsageResponse.users:type_name -> tailracepb.UsageRow
-	7,  // 4: tailracepb.UsageResponse.hosts:type_name -> tailracepb.UsageRow
-	7,  // 5: tailracepb.UsageResponse.prefixes:type_name -> tailracepb.UsageRow
-	0,  // 6: tailracepb.Admin.UpdateSettings:input_type -> tailracepb.Settings
-	5,  // 7: tailracepb.Admin.GetUsage:input_type -> tailracepb.UsageRequest
-	1,  // 8: tailracepb.Admin.RotateKeys:input_type -> tailracepb.RotateKeysRequest
-	3,  // 9: tailracepb.Admin.ExtendToken:input_type -> tailracepb.ExtendTokenRequest
-	0,  // 10: tailracepb.Admin.UpdateSettings:output_type -> tailracepb.Settings
-	6,  // 11: tailracepb.Admin.GetUsage:output_type -> tailracepb.UsageResponse
-	2,  // 12: tailracepb.Admin.RotateKeys:output_type -> tailracepb.RotateKeysResponse
-	4,  // 13: tailracepb.Admin.ExtendToken:output_type -> tailracepb.ExtendTokenResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	10, // 0: tailracepb.Settings.user_rates:type_name -> tailracepb.Settings.UserRatesEntry
+	11, // 1: tailracepb.Settings.prefix_quotas:type_name -> tailracepb.Settings.PrefixQuotasEntry
+	9,  // 2: tailracepb.UsageResponse.total:type_name -> tailracepb.UsageRow
+	9,  // 3: tailracepb.UsageResponse.users:type_name -> tailracepb.UsageRow
+	9,  // 4: tailracepb.UsageResponse.hosts:type_name -> tailracepb.UsageRow
+	9,  // 5: tailracepb.UsageResponse.prefixes:type_name -> tailracepb.UsageRow
+	7,  // 6: tailracepb.UsageResponse.coverage:type_name -> tailracepb.Coverage
+	8,  // 7: tailracepb.Coverage.missing:type_name -> tailracepb.MissingMember
+	0,  // 8: tailracepb.Admin.UpdateSettings:input_type -> tailracepb.Settings
+	5,  // 9: tailracepb.Admin.GetUsage:input_type -> tailracepb.UsageRequest
+	1,  // 10: tailracepb.Admin.RotateKeys:input_type -> tailracepb.RotateKeysRequest
+	3,  // 11: tailracepb.Admin.ExtendToken:input_type -> tailracepb.ExtendTokenRequest
+	0,  // 12: tailracepb.Admin.UpdateSettings:output_type -> tailracepb.Settings
+	6,  // 13: tailracepb.Admin.GetUsage:output_type -> tailracepb.UsageResponse
+	2,  // 14: tailracepb.Admin.RotateKeys:output_type -> tailracepb.RotateKeysResponse
+	4,  // 15: tailracepb.Admin.ExtendToken:output_type -> tailracepb.ExtendTokenResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -756,7 +944,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

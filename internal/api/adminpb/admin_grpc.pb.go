@@ -33,7 +33,7 @@ const (
 type AdminClient interface {
 	// UpdateSettings changes the fields that are present, and returns all settings.
 	UpdateSettings(ctx context.Context, in *Settings, opts ...grpc.CallOption) (*Settings, error)
-	// GetUsage returns the heaviest sources of this member's load in the last seconds.
+	// GetUsage returns the heaviest sources of load, at present or in the last hour. It needs the operator grant.
 	GetUsage(ctx context.Context, in *UsageRequest, opts ...grpc.CallOption) (*UsageResponse, error)
 	// RotateKeys replaces the CA of the peer links and the key that signs tokens.
 	RotateKeys(ctx context.Context, in *RotateKeysRequest, opts ...grpc.CallOption) (*RotateKeysResponse, error)
@@ -95,7 +95,7 @@ func (c *adminClient) ExtendToken(ctx context.Context, in *ExtendTokenRequest, o
 type AdminServer interface {
 	// UpdateSettings changes the fields that are present, and returns all settings.
 	UpdateSettings(context.Context, *Settings) (*Settings, error)
-	// GetUsage returns the heaviest sources of this member's load in the last seconds.
+	// GetUsage returns the heaviest sources of load, at present or in the last hour. It needs the operator grant.
 	GetUsage(context.Context, *UsageRequest) (*UsageResponse, error)
 	// RotateKeys replaces the CA of the peer links and the key that signs tokens.
 	RotateKeys(context.Context, *RotateKeysRequest) (*RotateKeysResponse, error)

@@ -7,7 +7,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-//go:generate go run ../concurrencypb/generate.go admin.proto history.proto
+//go:generate go run ../concurrencypb/generate.go admin.proto operator.proto
 
 // NewSettings returns a message with every field of the feature version present.
 func NewSettings(settings command.Settings) *Settings {
@@ -24,6 +24,9 @@ func NewSettings(settings command.Settings) *Settings {
 	message.UserRates, message.PrefixQuotas = settings.UserRates.ToMap(), settings.PrefixQuotas.ToMap()
 	if settings.FeatureVersion >= command.FeatureClusterName {
 		message.ClusterName = &settings.ClusterName
+	}
+	if settings.FeatureVersion >= command.FeatureOperator {
+		message.OperatorRole = &settings.OperatorRole
 	}
 	return message
 }
@@ -44,6 +47,7 @@ func (x *Settings) ApplyTo(settings command.Settings) command.Settings {
 	assignIfPresent(&settings.WorkLimits.TxnOperations, x.MaxTxnOps)
 	assignIfPresent(&settings.WorkLimits.RequestBytes, x.MaxRequestBytes)
 	assignIfPresent(&settings.ClusterName, x.ClusterName)
+	assignIfPresent(&settings.OperatorRole, x.OperatorRole)
 	settings.UserRates, settings.PrefixQuotas = settings.UserRates.Update(x.UserRates), settings.PrefixQuotas.Update(x.PrefixQuotas)
 	return settings
 }

@@ -119,8 +119,8 @@ func (s *sampler) addSample(added sample) {
 	}
 }
 
-// Rotate starts a new window, and drops the oldest.
-func (r *Recorder) Rotate(now time.Time) {
+// Rotate starts a new window, and drops the oldest. It adds the finished one to history, unless that is nil.
+func (r *Recorder) Rotate(now time.Time, history *History) {
 	for class := range classCount {
 		s := &r.samplers[class]
 		s.mutex.Lock()
@@ -132,7 +132,11 @@ func (r *Recorder) Rotate(now time.Time) {
 		next := window{startedAt: now, threshold: totalWeight / (maxSampleCount / 2)}
 		s.windows = append([]window{next}, s.windows[:min(len(s.windows), windowCount-1)]...)
 		s.thresholdBits.Store(math.Float64bits(next.threshold))
+		finished := s.windows[1]
 		s.mutex.Unlock()
+		if history != nil {
+			history.addWindow(&finished)
+		}
 	}
 }
 

@@ -20,7 +20,7 @@ func TestLightLoadIsExactAndExpires(t *testing.T) {
 	expected := Rates{MeasureCalls: 5, MeasureWrites: 5, MeasureBytes: 500, MeasureEvents: 3}
 	assert.Equal(t, Report{expected, Table{"app": expected}, Table{"10.0.0.1": expected}, Table{"/a/b/": expected}}, r.BuildReport(now.Add(2*time.Second), 2))
 	for range windowCount {
-		r.Rotate(now)
+		r.Rotate(now, nil)
 	}
 	assert.Equal(t, NewReport(), r.BuildReport(now, 2))
 }
@@ -32,7 +32,7 @@ func TestOffendersStandOutAmongManyClientsInBoundedMemory(t *testing.T) {
 	r, resolvedCount := NewRecorder(now), 0
 	for second := range windowCount {
 		if second > 0 {
-			r.Rotate(now.Add(time.Duration(second) * time.Second))
+			r.Rotate(now.Add(time.Duration(second)*time.Second), nil)
 		}
 		for index := range callCount {
 			activity, user := Activity{Class: Reads, Count: 1}, fmt.Sprint(index)
@@ -61,7 +61,7 @@ func BenchmarkRecord(b *testing.B) {
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
 		if index%100_000 == 0 {
-			r.Rotate(time.Now())
+			r.Rotate(time.Now(), nil)
 		}
 		r.Record(Activity{Class: Reads, Count: 1, ByteCount: 1000}, func() Source { return source })
 	}

@@ -2,11 +2,10 @@ package usage
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/base/smallest"
 )
 
 // DefaultPrefixDepth is the number of directories by which keys are grouped.
@@ -50,6 +49,11 @@ func (r Rates) Add(other Rates) Rates {
 	return r
 }
 
+// GetWeight combines the measures of load, as the sample does.
+func (r Rates) GetWeight() float64 {
+	return r[MeasureCalls] + r[MeasureEvents] + r[MeasureBytes]/bytesPerWeight
+}
+
 // GetLargestShare returns the largest part of total that r has in a measure of load.
 func (r Rates) GetLargestShare(total Rates) (share float64) {
 	for measure := range MeasureThrottled {
@@ -63,22 +67,28 @@ func (r Rates) GetLargestShare(total Rates) (share float64) {
 // Table holds rates by the name of their source.
 type Table map[string]Rates
 
-// SortNames returns the names in descending order of getValue.
-func (t Table) SortNames(getValue func(Rates) float64) []string {
-	return slices.SortedFunc(maps.Keys(t), func(left, right string) int {
-		return cmp.Or(cmp.Compare(getValue(t[right]), getValue(t[left])), cmp.Compare(left, right))
-	})
-}
-
 // SelectHeaviest returns the sources that are among the count heaviest in any measure.
 func (t Table) SelectHeaviest(count int) Table {
+	type ranked struct {
+		name string
+		rate float64
+	}
 	selected := Table{}
 	for measure := range MeasureCount {
-		names := t.SortNames(func(rates Rates) float64 { return rates[measure] })
-		for _, name := range names[:min(len(names), count)] {
-			if t[name][measure] > 0 {
-				selected[name] = t[name]
+		selector := smallest.NewSelector(count, func(a, b ranked) int {
+			if a.rate != b.rate {
+				return cmp.Compare(b.rate, a.rate)
 			}
+			return cmp.Compare(a.name, b.name)
+		}, nil)
+		for name, rates := range t {
+			if rates[measure] > 0 {
+				selector.Add(ranked{name, rates[measure]})
+			}
+		}
+		heaviest, _ := selector.ListItems()
+		for _, source := range heaviest {
+			selected[source.name] = t[source.name]
 		}
 	}
 	return selected
@@ -97,22 +107,41 @@ func NewReport() Report { return Report{Users: Table{}, Hosts: Table{}, Prefixes
 func (r *Recorder) BuildReport(now time.Time, prefixDepth int) Report {
 	report := NewReport()
 	r.visitSamples(now, func(s *sample, rate float64) {
-		rates := Rates{MeasureBytes: rate * float64(s.ByteCount)}
-		for _, measure := range measuresByClass[s.Class] {
-			rates[measure] = rate * float64(s.Count)
-		}
+		rates := s.getRates(rate)
 		report.Total = report.Total.Add(rates)
-		if user := s.source.User; user != "" {
-			report.Users[user] = report.Users[user].Add(rates)
-		}
-		if s.source.Host.IsValid() {
-			host := s.source.Host.String()
-			report.Hosts[host] = report.Hosts[host].Add(rates)
-		}
-		if len(s.source.Key) > 0 {
-			prefix := string(keyrange.GetGroup(s.source.Key, prefixDepth))
-			report.Prefixes[prefix] = report.Prefixes[prefix].Add(rates)
-		}
+		report.Users.addRates(s.source.User, rates)
+		report.Hosts.addRates(s.source.formatHost(), rates)
+		report.Prefixes.addRates(s.source.formatPrefix(prefixDepth), rates)
 	})
 	return report
+}
+
+// getRates takes the number of activities per second that s stands for.
+func (s *sample) getRates(rate float64) Rates {
+	rates := Rates{MeasureBytes: rate * float64(s.ByteCount)}
+	for _, measure := range measuresByClass[s.Class] {
+		rates[measure] = rate * float64(s.Count)
+	}
+	return rates
+}
+
+// addRates ignores an empty name.
+func (t Table) addRates(name string, rates Rates) {
+	if name != "" {
+		t[name] = t[name].Add(rates)
+	}
+}
+
+func (s *Source) formatHost() string {
+	if !s.Host.IsValid() {
+		return ""
+	}
+	return s.Host.String()
+}
+
+func (s *Source) formatPrefix(depth int) string {
+	if len(s.Key) == 0 {
+		return ""
+	}
+	return string(keyrange.GetGroup(s.Key, depth))
 }

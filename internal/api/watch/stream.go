@@ -39,6 +39,8 @@ type Connection struct {
 	// Authorize, unless nil, is called for each create request. The text of its error is the cancel
 	// reason, but Unavailable or a cancellation ends the stream.
 	Authorize func(key, rangeEnd []byte) error
+	// Identify, unless nil, is called once, after the first Authorize that succeeds. Hub.VisitWatchers omits a stream without it.
+	Identify func() Owner
 	// ProgressInterval is the period of progress notifications. Zero disables them.
 	ProgressInterval time.Duration
 	// FragmentBytes is the size at which the responses of watchers with the fragment option are split.
@@ -61,6 +63,8 @@ type stream struct {
 	hub        *Hub
 	connection Connection
 	client     *budget.Client
+	// owner is set before the first watcher enters the index, and then never changes.
+	owner *Owner
 
 	mutex sync.Mutex
 	// ready lists the watchers whose pending span is not empty, each once.
@@ -177,6 +181,9 @@ func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
 		case err != nil:
 			return s.refuse(err.Error())
 		}
+	}
+	if s.owner == nil && s.connection.Identify != nil {
+		s.owner = new(s.connection.Identify())
 	}
 	if keys.isEmpty() {
 		return s.refuse(reasonEmptyRange)

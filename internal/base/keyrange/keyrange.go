@@ -13,6 +13,21 @@ type Range struct {
 	Key, End []byte
 }
 
+// NewPrefixRange returns the keys that start with prefix.
+func NewPrefixRange(prefix []byte) Range {
+	keys := Range{Key: prefix, End: []byte{0}}
+	if len(prefix) == 0 {
+		keys.Key = []byte{0}
+	}
+	for index, last := range slices.Backward(prefix) {
+		if last != 0xff {
+			keys.End = slices.Concat(prefix[:index], []byte{last + 1})
+			break
+		}
+	}
+	return keys
+}
+
 // IsUnbounded reports whether the range has no upper bound.
 func (r Range) IsUnbounded() bool { return len(r.End) == 1 && r.End[0] == 0 }
 

@@ -98,19 +98,8 @@ func (h *handshaker) sendHello(opened stream) error {
 
 // IsListening reports whether a process with the ID of member answers at its URL before ctx ends.
 func IsListening(ctx context.Context, identity cluster.Identity, member Member) bool {
-	address, urlErr := ParseURL(member.URL)
 	dialer, err := newHandshaker(identity, member)
-	if urlErr != nil || err != nil {
-		return false
-	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil {
-		return false
-	}
-	defer socket.Close()
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	_, err = dialer.openStream(socket, member.ID)
-	return err == nil
+	return err == nil && dialer.isAnswering(ctx, member)
 }
 
 func (h *handshaker) acceptStream(socket net.Conn) (stream, Member, error) {

@@ -16,6 +16,9 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
+// The values of Change.Operation.
+const putOperation, deleteOperation = "put", "delete"
+
 // Change is what one revision did to one key. JSON has keys and values in base64, as that of etcdctl does.
 type Change struct {
 	Time     time.Time `json:"time"`
@@ -29,7 +32,7 @@ type Change struct {
 	Value []byte `json:"value,omitzero"`
 	Lease int64  `json:"lease,omitzero"`
 	// Command is the kind of the command that made the change. It and the fields below
-	// are empty if a member holds the change, but the log no longer does.
+	// are empty if a member holds the change, but the log no longer does, or if the caller lacks the operator grant.
 	Command string `json:"command,omitzero"`
 	// User is empty without authentication. Address is empty below feature version 3, and for a lease's expiry.
 	User    string         `json:"user,omitzero"`
@@ -42,7 +45,7 @@ func (c Change) WriteText(output io.Writer) error {
 	fmt.Fprintf(&text, "%s  revision=%d  %s %q", replay.FormatTime(c.Time), c.Revision, c.Operation, c.Key)
 	if c.Value != nil {
 		fmt.Fprintf(&text, " %q", c.Value)
-	} else if c.Operation == "put" {
+	} else if c.Operation == putOperation {
 		fmt.Fprintf(&text, " (%d bytes)", c.ValueBytes)
 	}
 	if c.Lease != 0 {
@@ -91,17 +94,28 @@ func (a *attributor) findCommand(revision int64) (_ *command.Command, err error)
 	return &a.commands[index.Command], nil
 }
 
-// reportEvent passes the change to query.Visit if it matches.
-func (a *attributor) reportEvent(query *Query, eventType mvccpb.Event_EventType, keyValue *mvccpb.KeyValue) error {
+// newChange returns a change without its author.
+func (q *Query) newChange(origins *state.Origins, eventType mvccpb.Event_EventType, keyValue *mvccpb.KeyValue) Change {
 	change := Change{
-		Time: time.UnixMilli(a.origins.Date).UTC(), Revision: keyValue.ModRevision, Position: a.origins.Position,
-		Operation: strings.ToLower(eventType.String()), Key: bytes.Clone(keyValue.Key), ValueBytes: len(keyValue.Value), Lease: keyValue.Lease,
+		Time: time.UnixMilli(origins.Date).UTC(), Revision: keyValue.ModRevision, Position: origins.Position,
+		Operation: putOperation, Key: bytes.Clone(keyValue.Key), ValueBytes: len(keyValue.Value), Lease: keyValue.Lease,
 	}
-	if query.IncludesValues && eventType == mvccpb.PUT {
+	if eventType == mvccpb.DELETE {
+		change.Operation = deleteOperation
+	} else if q.IncludesValues {
 		change.Value = append([]byte{}, keyValue.Value...)
 	}
+	return change
+}
+
+func (a *attributor) reportEvent(query *Query, eventType mvccpb.Event_EventType, keyValue *mvccpb.KeyValue) error {
+	return a.reportChange(query, query.newChange(&a.origins, eventType, keyValue))
+}
+
+// reportChange adds the author, and passes change to query.Visit if it matches.
+func (a *attributor) reportChange(query *Query, change Change) error {
 	if a.record != nil {
-		origin, err := a.findCommand(keyValue.ModRevision)
+		origin, err := a.findCommand(change.Revision)
 		if err != nil {
 			return err
 		}

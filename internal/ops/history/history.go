@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/state"
@@ -22,19 +21,11 @@ type Query struct {
 	Visit func(Change) error
 }
 
-// List takes the changes from the members behind client, if that is set and they
-// still hold all of them. Otherwise it replays the log, in a directory below directory.
-func List(ctx context.Context, source *replay.Source, client *clientv3.Client, directory string, query Query) error {
-	if client != nil {
-		err := listFromMembers(ctx, source, client, query)
-		if !errors.Is(err, errNotHeld) {
-			return err
-		}
-		source.Store.Logger.Info("replaying the bucket's log instead of asking the members", "reason", err)
-	}
+// ListFromBucket replays the log, in a directory below directory.
+func ListFromBucket(ctx context.Context, source *replay.Source, directory string, query Query) error {
 	for first := (replay.Point{Time: query.Since, AcceptsEarlierState: true}); ; {
 		// The window's start moves on while a replay runs.
-		err := listFromBucket(ctx, source, directory, first, query)
+		err := replayChanges(ctx, source, directory, first, query)
 		if !errors.Is(err, replay.ErrOutsideWindow) && !errors.Is(err, replay.ErrTruncated) {
 			return err
 		}
@@ -48,7 +39,7 @@ func List(ctx context.Context, source *replay.Source, client *clientv3.Client, d
 	}
 }
 
-func listFromBucket(ctx context.Context, source *replay.Source, directory string, first replay.Point, query Query) (err error) {
+func replayChanges(ctx context.Context, source *replay.Source, directory string, first replay.Point, query Query) (err error) {
 	replayed, err := source.Open(ctx, directory, first)
 	if replayed != nil {
 		defer func() { err = errors.Join(err, replayed.Close()) }()

@@ -17,7 +17,7 @@ func TestStatusShowsTheProgressOfADownload(t *testing.T) {
 		status.addMember(registry.Record{
 			Member: registry.Member{Name: "wiped"}, WrittenAt: status.Time, Statistics: map[string]float64{registry.DownloadTimeStatistic: 74.5},
 			Progress: registry.Progress{IsReady: true, IsServingEarly: isServingEarly, RestoringCheckpointID: 7, RestoredBytes: 1 << 30},
-		}, nil)
+		}, nil, false)
 	}
 	require.Equal(t, []string{"standby", "serving"}, []string{status.Members[0].State, status.Members[1].State})
 	require.Equal(t, 1, status.ServingByZone[""])

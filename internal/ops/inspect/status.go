@@ -26,6 +26,7 @@ type Status struct {
 	Transfer    TransferStatus           `json:"transfer"`
 	// DollarsPerMonth is the sum for requests, storage and transfer.
 	DollarsPerMonth float64 `json:"dollars_per_month"`
+	Prices          Prices  `json:"prices"`
 	// Space is nil until a member has served.
 	Space *registry.Space `json:"space,omitempty"`
 	// Stops are the reports of members that found the store contradicting itself.
@@ -44,13 +45,13 @@ type MemberStatus struct {
 	Zone       string   `json:"zone"`
 	Version    string   `json:"version"`
 	ClientURLs []string `json:"client_urls"`
-	// State is serving, standby, lagging, starting, restoring, blocked, stopped or silent.
+	// State is serving, standby, lagging, starting, restoring, blocked, stopped, silent or, in a LiveStatus, unreachable.
 	State           string    `json:"state"`
 	ReportedAt      time.Time `json:"reported_at"`
 	AppliedPosition uint64    `json:"applied_position"`
 	Revision        int64     `json:"revision"`
 	// Lag is the number of positions by which the member was behind when it
-	// reported or, if it is stopped or silent, by which it is behind now.
+	// reported or, if it is stopped, silent or unreachable, by which it is behind now.
 	Lag        uint64 `json:"lag"`
 	ClaimCount uint64 `json:"claims"`
 	WinCount   uint64 `json:"wins"`
@@ -61,6 +62,8 @@ type MemberStatus struct {
 	CallLatencySeconds float64 `json:"call_latency_seconds"`
 	// SlowReason is empty unless the member lags, or is much slower than the others.
 	SlowReason string `json:"slow_reason,omitempty"`
+	// Statistics holds the member's metrics without labels, by their names without "tailrace_".
+	Statistics map[string]float64 `json:"statistics,omitempty"`
 	// Download is nil unless the member is downloading a checkpoint.
 	Download *DownloadStatus `json:"download,omitempty"`
 }
@@ -92,19 +95,39 @@ type TransferStatus struct {
 
 // ReadStatus works whether or not any member runs.
 func (b *Bucket) ReadStatus(ctx context.Context, prices Prices) (Status, error) {
-	return repeatWhileCollected(func() (Status, error) { return b.readStatusOnce(ctx, prices) })
+	taken, err := b.takeSurvey(ctx)
+	return taken.buildStatus(taken.status.Time, prices, nil), err
 }
 
-func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Status, err error) {
-	status = Status{
+// survey is what the bucket shows. Its status lacks what follows from records and objects.
+type survey struct {
+	status  Status
+	records []registry.Record
+	objects []logstore.ObjectInfo
+}
+
+func (b *Bucket) takeSurvey(ctx context.Context) (survey, error) {
+	return repeatWhileCollected(func() (survey, error) { return b.takeSurveyOnce(ctx) })
+}
+
+// readOwnRecords omits the records that are left from another cluster with the same prefix.
+func (b *Bucket) readOwnRecords(ctx context.Context) ([]registry.Record, error) {
+	records, err := b.ReadRecords(ctx)
+	return slices.DeleteFunc(records, func(record registry.Record) bool {
+		return record.ClusterID != 0 && record.ClusterID != b.Identity.ClusterID
+	}), err
+}
+
+func (b *Bucket) takeSurveyOnce(ctx context.Context) (_ survey, err error) {
+	status := Status{
 		ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Time: b.Store.Clock.EstimateTime(),
-		Members: []MemberStatus{}, ServingByZone: map[string]int{}, Move: b.describeMove(),
+		Move: b.describeMove(),
 	}
 	var records []registry.Record
 	var objects []logstore.ObjectInfo
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		records, err = b.ReadRecords(groupContext)
+		records, err = b.readOwnRecords(groupContext)
 		return err
 	})
 	group.Go(func() (err error) {
@@ -122,29 +145,27 @@ func (b *Bucket) readStatusOnce(ctx context.Context, prices Prices) (status Stat
 		return err
 	})
 	if err := group.Wait(); err != nil {
-		return Status{}, err
+		return survey{}, err
 	}
-	// A record of another cluster is left from one that had the same prefix.
-	records = slices.DeleteFunc(records, func(record registry.Record) bool {
-		return record.ClusterID != 0 && record.ClusterID != b.Identity.ClusterID
-	})
-	if status.Log.Gaps, err = b.findGaps(ctx, status.Checkpoints, records, objects); err != nil {
-		return Status{}, err
-	}
-	status.summarizeLog(objects)
-	status.Recovery.addCost(status.Log.Bytes, prices)
-	status.Space, status.MissingLinks = selectSpace(records), findMissingLinks(records, status.Time)
-	status.Upgrade = findPendingUpgrade(records, status.Time)
-	for _, record := range records {
-		status.addMember(record, objects)
+	status.Log.Gaps, err = b.findGaps(ctx, status.Checkpoints, records, objects)
+	return survey{status, records, objects}, err
+}
+
+// buildStatus does not modify s.
+func (s survey) buildStatus(now time.Time, prices Prices, unreachableIDs []uint64) Status {
+	status := s.status
+	status.Time, status.Members, status.ServingByZone = now, []MemberStatus{}, map[string]int{}
+	status.summarizeLog(s.objects)
+	status.Recovery.Bytes += status.Log.Bytes
+	status.Space, status.MissingLinks = selectSpace(s.records), findMissingLinks(s.records, now)
+	status.Upgrade = findPendingUpgrade(s.records, now)
+	for _, record := range s.records {
+		status.addMember(record, s.objects, slices.Contains(unreachableIDs, record.ID))
 	}
 	slices.SortFunc(status.Members, func(a, b MemberStatus) int { return cmp.Compare(a.Name, b.Name) })
 	status.findSlowMembers()
-	requests := &status.Requests
-	requests.DollarsPerMonth = prices.ComputeMonthlyCost(requests.PutsPerSecond, requests.GetsPerSecond)
-	status.Transfer.DollarsPerMonth = status.Transfer.BytesPerSecond * secondsPerMonth / (1 << 30) * prices.Transfer
-	status.DollarsPerMonth = requests.DollarsPerMonth + status.Transfer.DollarsPerMonth + status.Recovery.DollarsPerMonth
-	return status, nil
+	status.SetPrices(prices)
+	return status
 }
 
 // summarizeLog adds objects to what describeWindow has found below them.
@@ -162,13 +183,17 @@ func (s *Status) summarizeLog(objects []logstore.ObjectInfo) {
 	}
 }
 
-func (s *Status) addMember(record registry.Record, objects []logstore.ObjectInfo) {
+func (s *Status) addMember(record registry.Record, objects []logstore.ObjectInfo, isUnreachable bool) {
 	member := MemberStatus{
 		Name: record.Name, Zone: record.Zone, Version: record.Version, ClientURLs: record.ClientURLs,
 		State: classifyMember(record, s.Time), ReportedAt: record.WrittenAt, AppliedPosition: record.AppliedPosition,
 		Revision:   int64(record.Statistics["revision"]),
 		ClaimCount: uint64(record.Statistics["log_claims_total"]), WinCount: uint64(record.Statistics["log_wins_total"]),
 		LocalDelaySeconds: record.Statistics[registry.LocalDelayStatistic], CallLatencySeconds: record.Statistics[registry.CallLatencyStatistic],
+		Statistics: record.Statistics,
+	}
+	if isUnreachable {
+		member.State = "unreachable"
 	}
 	if member.State == "lagging" {
 		member.SlowReason = "it does not keep up with the log; its own log says why"
@@ -176,7 +201,7 @@ func (s *Status) addMember(record registry.Record, objects []logstore.ObjectInfo
 	member.Download = s.describeDownload(record)
 	member.WinRate = float64(member.WinCount) / float64(max(member.ClaimCount, 1))
 	tail := s.Log.Tail
-	if record.IsLive(s.Time) {
+	if record.IsLive(s.Time) && !isUnreachable {
 		tail = findTailAt(objects, record.WrittenAt)
 		s.Requests.PutsPerSecond += record.Statistics[registry.PutRateStatistic]
 		s.Requests.GetsPerSecond += record.Statistics[registry.GetRateStatistic]

@@ -44,11 +44,6 @@ type RecoveryStatus struct {
 	DollarsPerMonth float64 `json:"dollars_per_month"`
 }
 
-func (r *RecoveryStatus) addCost(logBytes int64, prices Prices) {
-	r.Bytes += logBytes
-	r.DollarsPerMonth = float64(r.Bytes) / (1 << 30) * prices.Storage
-}
-
 // writeRecovery starts its row with a line break.
 func (s Status) writeRecovery(table io.Writer) {
 	start := "nothing"

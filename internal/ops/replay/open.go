@@ -145,10 +145,13 @@ func (s *Source) openCheckpoint(ctx context.Context, directory string, id uint64
 	if err := errors.Join(audit.CheckCheckpointEntry(ctx, s.LogStore, manifest), os.RemoveAll(stateDirectory)); err != nil {
 		return nil, err
 	}
+	if err := s.Limits.checkSpace(manifest.GetSize()); err != nil {
+		return nil, err
+	}
 	if err := s.DownloadCheckpoint(ctx, manifest, stateDirectory, filepath.Join(directory, cacheName)); err != nil {
 		return nil, err
 	}
-	cacheSize := min(max(manifest.GetSize()/8, minCacheSize), maxCacheSize)
+	cacheSize := cmp.Or(s.Limits.CacheSize, min(max(manifest.GetSize()/8, minCacheSize), maxCacheSize))
 	machine, err := state.Open(state.Options{ClusterID: s.Identity.ClusterID, InitialSettings: s.Identity.InitialSettings, Directory: stateDirectory, CacheSize: cacheSize})
 	if err != nil {
 		return nil, manifest.ClassifyOpenError(err)

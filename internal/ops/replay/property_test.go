@@ -177,7 +177,7 @@ func TestHistoryExplainsEveryRevision(t *testing.T) {
 	runRandomHistories(t, func(t *testing.T, h *randomHistory) {
 		start, keys := h.entryEnds[h.generator.IntN(entryCount/2)], keyrange.Range{Key: []byte("b"), End: []byte("g")}
 		changes := map[int64][]history.Change{}
-		require.NoError(t, history.List(t.Context(), h.Source, nil, t.TempDir(), history.Query{
+		require.NoError(t, history.ListFromBucket(t.Context(), h.Source, t.TempDir(), history.Query{
 			Filter: replay.Filter{Keys: keys, Since: start.Time}, IncludesValues: true,
 			Visit: func(change history.Change) error {
 				changes[change.Revision] = append(changes[change.Revision], change)

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,7 +79,7 @@ func (s *Source) ReadLog(ctx context.Context, positions iter.Seq[uint64], prepar
 	defer stop()
 	var pending []*group
 	for length := maxGroupLength / 4; ; pending = pending[1:] {
-		for len(pending) < pendingGroupCount {
+		for len(pending) < cmp.Or(s.Limits.PendingGroupCount, pendingGroupCount) {
 			added := newGroup(nextPosition, length)
 			if len(added.records) == 0 {
 				break

@@ -147,7 +147,7 @@ func TestDamagedCheckpointIsSkipped(t *testing.T) {
 }
 
 func (f *fixture) listChanges(since time.Time) (changes []string) {
-	require.NoError(f.t, history.List(f.t.Context(), f.Source, nil, f.t.TempDir(), history.Query{
+	require.NoError(f.t, history.ListFromBucket(f.t.Context(), f.Source, f.t.TempDir(), history.Query{
 		Filter: replay.Filter{Keys: keyrange.Range{Key: []byte{0}, End: []byte{0}}, Since: since},
 		Visit: func(change history.Change) error {
 			changes = append(changes, fmt.Sprintf("%s %s@%d", change.Operation, change.Key, change.Revision))

@@ -38,6 +38,7 @@ type Source struct {
 	Move cluster.Move
 	// SealPosition, unless it is 0, ends the log. No method shows an object at or above it.
 	SealPosition uint64
+	Limits       Limits
 }
 
 // OpenSource reads the cluster's identity, and finds the seal if the log has one.

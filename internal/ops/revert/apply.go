@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
+	"fmt"
+	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -14,19 +16,21 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/state"
 )
 
-// A revert writes about 2,000 keys a second on a store at 20-80 ms, which is a fraction of the reference load.
+// A split revert writes about 2,000 keys a second on a store at 20-80 ms, which is a fraction of the reference load.
 const (
 	transactionConcurrency = 4
-	maxTransactionKeys     = 32
-	maxTransactionBytes    = 256 << 10
+	splitTransactionKeys   = 32
+	splitTransactionBytes  = 256 << 10
 
 	maxAttemptCount  = 10
 	attemptTimeout   = 30 * time.Second
@@ -39,24 +43,40 @@ type Outcome struct {
 	Written int `json:"written"`
 	// AlreadyReverted had the target's state, as after an interrupted run.
 	AlreadyReverted int `json:"already_reverted"`
-	// Changed were skipped, because they have changed since the preview.
+	// Changed were skipped, because they have changed since the preview or the undone revisions.
 	Changed int `json:"changed"`
 	// TooLarge were skipped, because a conditional write of their value exceeds the cluster's --max-request-bytes.
 	TooLarge int `json:"too_large,omitzero"`
 }
 
-// transactionSize divides steps into transactions.
-type transactionSize struct{ keyCount, byteCount int }
+// TransactionSize is the size of a conditional write of several keys, or a limit on it.
+type TransactionSize struct {
+	KeyCount  int64 `json:"keys"`
+	ByteCount int64 `json:"bytes"`
+}
 
-// addStep reports whether step ends a transaction and starts the next.
-func (t *transactionSize) addStep(step Step, limit transactionSize) (isFull bool) {
-	// The key appears in the comparison and in both branches.
-	size := 3*len(step.Key) + len(step.Target.GetValue())
-	if isFull = t.keyCount == limit.keyCount || t.keyCount > 0 && t.byteCount+size > limit.byteCount; isFull {
-		*t = transactionSize{}
+func (t TransactionSize) addStep(step Step) TransactionSize {
+	return TransactionSize{t.KeyCount + 1, t.ByteCount + int64(proto.Size(newTransaction([]Step{step})))}
+}
+
+func (t TransactionSize) fitsIn(limit TransactionSize) bool {
+	return t.KeyCount <= limit.KeyCount && t.ByteCount <= limit.ByteCount
+}
+
+// newTransaction writes all steps if none of their keys has changed since the preview. It is flat and has no
+// second branch, so that it holds as many keys as the transaction that it undoes.
+func newTransaction(steps []Step) *pb.TxnRequest {
+	request := new(pb.TxnRequest)
+	for _, step := range steps {
+		write := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: step.Key}}}
+		if step.Target != nil {
+			write.Request = &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: step.Key, Value: step.Target.Value, Lease: step.Target.Lease}}
+		}
+		// A key that does not exist has revision 0.
+		isUnchanged := &pb.Compare{Key: step.Key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: step.Preview.GetModRevision()}}
+		request.Compare, request.Success = append(request.Compare, isUnchanged), append(request.Success, write)
 	}
-	t.keyCount, t.byteCount = t.keyCount+1, t.byteCount+size
-	return isFull
+	return request
 }
 
 // writer is one call of Plan.Apply.
@@ -71,28 +91,37 @@ type writer struct {
 	loggedAt time.Time
 }
 
-// Apply writes each key only if it has not changed since the preview, and passes the others to
-// reportChange. That condition also makes it safe to repeat the plan.
+// Apply writes each key only if it has not changed since the preview, and passes the others to reportChange.
+// That condition also makes it safe to repeat the plan. It uses one transaction if Summary.IsAtomic is set.
 func (p *Plan) Apply(ctx context.Context, reportChange func(Step) error) (Outcome, error) {
+	summary, err := p.Summarize(func(Step) error { return ctx.Err() })
+	if err != nil {
+		return Outcome{}, err
+	}
+	limit := p.options.TransactionLimit
+	if !summary.IsAtomic {
+		limit = TransactionSize{min(limit.KeyCount, splitTransactionKeys), min(limit.ByteCount, splitTransactionBytes)}
+	}
 	w := &writer{options: &p.options, reportChange: reportChange, liveLeases: map[int64]bool{}, loggedAt: time.Now()}
+	w.outcome.Changed, w.outcome.TooLarge = summary.Counts[SkipChanged], summary.Counts[SkipTooLarge]
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(transactionConcurrency)
 	var steps []Step
-	var transaction transactionSize
+	var size TransactionSize
 	flush := func() {
 		if flushed := steps; len(flushed) > 0 {
 			group.Go(func() error { return w.writeSteps(ctx, flushed) })
 		}
-		steps = nil
+		steps, size = nil, TransactionSize{}
 	}
-	err := p.ScanSteps(func(step Step) error {
-		if step.Action == SkipLeased {
+	err = p.ScanSteps(func(step Step) error {
+		if !step.Action.isWrite() {
 			return nil
 		}
-		if transaction.addStep(step, p.transactionLimit) {
+		if !size.addStep(step).fitsIn(limit) {
 			flush()
 		}
-		steps = append(steps, step)
+		steps, size = append(steps, step), size.addStep(step)
 		return cmp.Or(ctx.Err(), w.detachEndedLease(ctx, step.Target))
 	})
 	if err == nil {
@@ -121,107 +150,86 @@ func (w *writer) detachEndedLease(ctx context.Context, target *mvccpb.KeyValue) 
 	return nil
 }
 
-func newOperation(step Step) clientv3.Op {
-	key := string(step.Key)
-	write := clientv3.OpDelete(key)
-	if step.Target != nil {
-		write = clientv3.OpPut(key, string(step.Target.Value), clientv3.WithLease(clientv3.LeaseID(step.Target.Lease)))
+// writeSteps writes in one transaction all steps whose keys have not changed.
+func (w *writer) writeSteps(ctx context.Context, steps []Step) error {
+	for fruitlessCount := 0; len(steps) > 0; {
+		response, err := w.commitWithRetry(ctx, newTransaction(steps))
+		if err != nil {
+			return err
+		} else if response.Succeeded {
+			break
+		}
+		previousCount := len(steps)
+		if steps, err = w.removeChangedSteps(ctx, steps); err != nil {
+			return err
+		}
+		// A key that was absent can have been created and deleted again.
+		if len(steps) == previousCount {
+			if fruitlessCount++; fruitlessCount == maxAttemptCount {
+				return fmt.Errorf("one of the %d keys from %q on keeps being created and deleted", len(steps), steps[0].Key)
+			}
+		}
 	}
-	// A key that does not exist has revision 0.
-	isUnchanged := clientv3.Compare(clientv3.ModRevision(key), "=", step.Preview.GetModRevision())
-	return clientv3.OpTxn([]clientv3.Cmp{isUnchanged}, []clientv3.Op{write}, []clientv3.Op{clientv3.OpGet(key)})
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.outcome.Written += len(steps); time.Since(w.loggedAt) >= progressInterval {
+		w.loggedAt = time.Now()
+		slog.Info("reverting keys", "written_count", w.outcome.Written)
+	}
+	return nil
 }
 
-func (w *writer) writeSteps(ctx context.Context, steps []Step) error {
-	operations := make([]clientv3.Op, len(steps))
-	for index, step := range steps {
-		operations[index] = newOperation(step)
+// removeChangedSteps counts and reports the steps that it removes.
+func (w *writer) removeChangedSteps(ctx context.Context, steps []Step) (unchanged []Step, err error) {
+	reads := new(pb.TxnRequest)
+	for _, step := range steps {
+		reads.Success = append(reads.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: step.Key}}})
 	}
-	responses, err := w.commitOperations(ctx, operations)
-	if len(steps) == 1 && isTooLarge(err) {
-		responses, err = w.commitLargeStep(ctx, steps[0])
-	}
+	response, err := w.commitWithRetry(ctx, reads)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, step := range steps {
-		nested := responses[index]
 		var current *mvccpb.KeyValue
-		if found := nested.Responses[0].GetResponseRange().GetKvs(); len(found) > 0 {
+		if found := response.Responses[index].GetResponseRange().GetKvs(); len(found) > 0 {
 			current = found[0]
 		}
 		switch {
-		case nested.Succeeded:
-			w.outcome.Written++
+		case current.GetModRevision() == step.Preview.GetModRevision():
+			unchanged = append(unchanged, step)
 		case isEquivalent(current, step.Target):
 			w.outcome.AlreadyReverted++
-		case current.GetModRevision() == step.Preview.GetModRevision():
-			w.outcome.TooLarge++
-			step.Action = SkipTooLarge
-			err = cmp.Or(err, w.reportChange(step))
 		default:
 			w.outcome.Changed++
 			step.Action = SkipChanged
 			err = cmp.Or(err, w.reportChange(step))
 		}
 	}
-	if time.Since(w.loggedAt) >= progressInterval {
-		w.loggedAt = time.Now()
-		w.options.Source.Store.Logger.Info("reverting keys", "written_count", w.outcome.Written)
-	}
-	return err
-}
-
-// commitOperations commits the results of newOperation together, and returns the response of each.
-func (w *writer) commitOperations(ctx context.Context, operations []clientv3.Op) (responses []*pb.TxnResponse, err error) {
-	if len(operations) == 1 {
-		response, err := w.commitWithRetry(ctx, operations[0])
-		return []*pb.TxnResponse{response}, err
-	}
-	response, err := w.commitWithRetry(ctx, clientv3.OpTxn(nil, operations, nil))
-	for _, nested := range response.GetResponses() {
-		responses = append(responses, nested.GetResponseTxn())
-	}
-	return responses, err
-}
-
-// commitLargeStep saves space by reading the key in a separate request. If the write is still too large, the response has only that read.
-func (w *writer) commitLargeStep(ctx context.Context, step Step) ([]*pb.TxnResponse, error) {
-	compares, writes, _ := newOperation(step).Txn()
-	response, err := w.commitWithRetry(ctx, clientv3.OpTxn(compares, writes, nil))
-	if response.GetSucceeded() || err != nil && !isTooLarge(err) {
-		return []*pb.TxnResponse{response}, err
-	}
-	current, err := w.options.Client.Get(ctx, string(step.Key))
-	return []*pb.TxnResponse{{Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: (*pb.RangeResponse)(current)}}}}}, err
+	return unchanged, err
 }
 
 // commitWithRetry sends all attempts with one request ID. The comparison alone would
 // let a delayed attempt create a key again that was deleted after the revert.
-func (w *writer) commitWithRetry(ctx context.Context, transaction clientv3.Op) (*pb.TxnResponse, error) {
+func (w *writer) commitWithRetry(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	requestID := uuid.Must(uuid.NewV7()).String()
 	for attemptCount := 1; ; attemptCount++ {
 		attemptContext, cancel := context.WithTimeout(client.WithRequestID(ctx, requestID), attemptTimeout)
-		response, err := w.options.Client.Do(attemptContext, transaction)
+		response, err := pb.NewKVClient(w.options.Client.ActiveConnection()).Txn(attemptContext, request, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32))
+		err = clientv3.ContextError(attemptContext, err)
 		cancel()
 		if attemptCount == 1 && (errors.Is(err, state.ErrRequestIDTooOld) || errors.Is(err, state.ErrRequestIDInFuture)) {
 			requestID = uuid.NewString() // It has no timestamp, so the cluster stores it permanently.
 			continue
 		}
 		if err == nil || !isTransient(err) || attemptCount == maxAttemptCount {
-			return (*pb.TxnResponse)(response.Txn()), err
+			return response, err
 		}
 		if err := (scheduler.System{}).Sleep(ctx, retryDelay); err != nil {
 			return nil, err
 		}
 	}
-}
-
-// isTooLarge includes gRPC's refusal of a request far above the limit, which only its text identifies.
-func isTooLarge(err error) bool {
-	return errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted && strings.Contains(err.Error(), "message larger than max")
 }
 
 func isTransient(err error) bool {

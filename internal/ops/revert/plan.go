@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path/filepath"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,16 +16,18 @@ import (
 
 // Options configures NewPlan.
 type Options struct {
-	Source *replay.Source
-	// Client reaches the members of Source's cluster.
 	Client *clientv3.Client
+	// Source, unless nil, is the bucket of the same cluster. A replay then runs here, and not on a member.
+	Source *replay.Source
 	Keys   keyrange.Range
 	Target replay.Point
+	// LastUndoneRevision, unless 0, selects only the keys that differ between it and Target, which is a revision.
+	LastUndoneRevision int64
 	// PreviewRevision is the state that the plan replaces. Zero selects the current one.
 	PreviewRevision int64
 	IncludesLeased  bool
-	// IsReadOnly is set if the plan will not be applied. NewPlan then appends no command to the log.
-	IsReadOnly bool
+	// TransactionLimit is the cluster's.
+	TransactionLimit TransactionSize
 	// Directory is empty, and must outlive the plan.
 	Directory string
 }
@@ -41,11 +42,13 @@ const (
 	Delete Action = "delete"
 	// SkipLeased leaves a key that has a lease in either state.
 	SkipLeased Action = "skip-leased"
-	// SkipChanged leaves a key that has changed since the preview. Only Plan.Apply reports it.
+	// SkipChanged leaves a key that has changed since the undone revisions, or since the preview.
 	SkipChanged Action = "skip-changed"
-	// SkipTooLarge leaves a key whose conditional write exceeds the cluster's limit. Only Plan.Apply reports it.
+	// SkipTooLarge leaves a key whose conditional write exceeds the cluster's limit.
 	SkipTooLarge Action = "skip-too-large"
 )
+
+func (a Action) isWrite() bool { return a == Create || a == Update || a == Delete }
 
 // Step is a key that differs between the preview and the target. A state without the key has nil.
 type Step struct {
@@ -54,20 +57,26 @@ type Step struct {
 	Preview, Target *mvccpb.KeyValue
 }
 
-// Plan is the difference between two revisions, so the same revisions always give the same plan.
+// Plan is a function of its revisions, so the same revisions always give the same plan.
 type Plan struct {
-	options          Options
-	preview, target  snapshot
-	transactionLimit transactionSize
+	options Options
+	// undone is the preview, unless Options.LastUndoneRevision is set.
+	preview, target, undone snapshot
 }
 
-// NewPlan reads both states, and changes nothing.
+// NewPlan reads the states, and changes nothing.
 func NewPlan(ctx context.Context, options Options) (_ *Plan, err error) {
 	p := &Plan{options: options}
-	if p.target, err = options.takeSnapshot(ctx, filepath.Join(options.Directory, "target"), options.Target); err != nil {
+	snapshots := snapshotSet{options: &p.options, byRevision: map[int64]snapshot{}}
+	if last := options.LastUndoneRevision; last != 0 {
+		if p.undone, err = snapshots.takeSnapshot(ctx, replay.Point{Revision: last}, options.Target.Revision); err != nil {
+			return nil, err
+		}
+	}
+	if p.target, err = snapshots.takeSnapshot(ctx, options.Target, 0); err != nil {
 		return nil, err
 	}
-	// This comes second, because a replay may take minutes.
+	// This comes last, because a replay may take minutes.
 	previewRevision := options.PreviewRevision
 	if previewRevision == 0 {
 		response, err := options.Client.Get(ctx, string(options.Keys.Key), clientv3.WithCountOnly())
@@ -76,56 +85,62 @@ func NewPlan(ctx context.Context, options Options) (_ *Plan, err error) {
 		}
 		previewRevision = response.Header.Revision
 	}
-	if previewRevision < p.target.revision {
-		return nil, fmt.Errorf("the preview's revision %d precedes the target's revision %d", previewRevision, p.target.revision)
+	if minRevision := max(p.target.revision, p.undone.revision); previewRevision < minRevision {
+		return nil, fmt.Errorf("the preview's revision %d precedes the target's revision %d", previewRevision, minRevision)
 	}
-	if p.preview, err = options.takeSnapshot(ctx, filepath.Join(options.Directory, "preview"), replay.Point{Revision: previewRevision}); err != nil {
-		return nil, err
-	}
-	p.transactionLimit, err = options.findTransactionLimit(ctx)
+	p.preview, err = snapshots.takeSnapshot(ctx, replay.Point{Revision: previewRevision}, 0)
+	p.undone = cmp.Or(p.undone, p.preview)
 	return p, err
 }
 
 // ScanSteps visits the steps in key order.
 func (p *Plan) ScanSteps(visit func(Step) error) error {
-	preview, err := p.preview.open()
-	if err != nil {
-		return err
+	var readers [3]*snapshotReader
+	for index, taken := range []snapshot{p.preview, p.target, p.undone} {
+		reader, err := taken.open()
+		if err != nil {
+			return err
+		}
+		defer reader.file.Close()
+		readers[index] = reader
 	}
-	defer preview.file.Close()
-	target, err := p.target.open()
-	if err != nil {
-		return err
-	}
-	defer target.file.Close()
-	for preview.err == nil && target.err == nil && (preview.current != nil || target.current != nil) {
-		step := takeStep(preview, target)
-		if isEquivalent(step.Preview, step.Target) {
+	for {
+		var key []byte
+		for _, reader := range readers {
+			if reader.err != nil {
+				return reader.err
+			} else if next := reader.current; next != nil && (key == nil || bytes.Compare(next.Key, key) < 0) {
+				key = next.Key
+			}
+		}
+		if key == nil {
+			return nil
+		}
+		step, undone := Step{Key: key, Preview: readers[0].takeKey(key), Target: readers[1].takeKey(key)}, readers[2].takeKey(key)
+		if isEquivalent(undone, step.Target) || isEquivalent(step.Preview, step.Target) {
 			continue
 		}
-		if !p.options.IncludesLeased && (step.Preview.GetLease() != 0 || step.Target.GetLease() != 0) {
-			step.Action = SkipLeased
-		}
+		step.Action = p.selectAction(step, undone)
 		if err := visit(step); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(preview.err, target.err)
 }
 
-// takeStep consumes the lowest key of two readers, of which at least one has a key.
-func takeStep(preview, target *snapshotReader) Step {
-	order := bytes.Compare(preview.current.GetKey(), target.current.GetKey())
+func (p *Plan) selectAction(step Step, undone *mvccpb.KeyValue) Action {
 	switch {
-	case target.current == nil || preview.current != nil && order < 0:
-		key := preview.current.Key
-		return Step{Action: Delete, Key: key, Preview: preview.take()}
-	case preview.current == nil || order > 0:
-		key := target.current.Key
-		return Step{Action: Create, Key: key, Target: target.take()}
+	case step.Preview.GetModRevision() != undone.GetModRevision():
+		return SkipChanged
+	case !p.options.IncludesLeased && (step.Preview.GetLease() != 0 || step.Target.GetLease() != 0):
+		return SkipLeased
+	case !(TransactionSize{}).addStep(step).fitsIn(p.options.TransactionLimit):
+		return SkipTooLarge
+	case step.Target == nil:
+		return Delete
+	case step.Preview == nil:
+		return Create
 	}
-	key := target.current.Key
-	return Step{Action: Update, Key: key, Preview: preview.take(), Target: target.take()}
+	return Update
 }
 
 // isEquivalent ignores revisions and versions, which a write through the API cannot restore.

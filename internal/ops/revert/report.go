@@ -60,46 +60,76 @@ func (d StepDescription) WriteText(output io.Writer) error {
 
 // Summary is the end of a preview.
 type Summary struct {
-	TargetRevision  int64          `json:"target_revision"`
-	PreviewRevision int64          `json:"preview_revision"`
-	Counts          map[Action]int `json:"counts"`
-	// IsAtomic is set if one transaction holds all writes.
-	IsAtomic bool `json:"atomic"`
+	TargetRevision     int64          `json:"target_revision"`
+	LastUndoneRevision int64          `json:"last_undone_revision,omitzero"`
+	PreviewRevision    int64          `json:"preview_revision"`
+	Counts             map[Action]int `json:"counts"`
+	// IsAtomic is set if Size, which is that of all writes, is within Limit.
+	IsAtomic bool            `json:"atomic"`
+	Size     TransactionSize `json:"size"`
+	Limit    TransactionSize `json:"transaction_limit"`
 }
 
 // Summarize is ScanSteps with a count of the steps.
 func (p *Plan) Summarize(visit func(Step) error) (Summary, error) {
-	summary := Summary{TargetRevision: p.target.revision, PreviewRevision: p.preview.revision, Counts: map[Action]int{}, IsAtomic: true}
-	var transaction transactionSize
+	summary := Summary{
+		TargetRevision: p.target.revision, LastUndoneRevision: p.options.LastUndoneRevision, PreviewRevision: p.preview.revision,
+		Counts: map[Action]int{}, Limit: p.options.TransactionLimit,
+	}
 	err := p.ScanSteps(func(step Step) error {
-		summary.Counts[step.Action]++
-		if step.Action != SkipLeased && transaction.addStep(step, p.transactionLimit) {
-			summary.IsAtomic = false
+		if summary.Counts[step.Action]++; step.Action.isWrite() {
+			summary.Size = summary.Size.addStep(step)
 		}
 		return visit(step)
 	})
+	summary.IsAtomic = summary.Size.fitsIn(summary.Limit)
 	return summary, err
+}
+
+// FormatRevisions returns the value of --undo.
+func FormatRevisions(first, last int64) string {
+	if first == last {
+		return fmt.Sprint(first)
+	}
+	return fmt.Sprint(first, "-", last)
 }
 
 // FormatFlags returns the flags that select the same plan again.
 func (s Summary) FormatFlags() string {
-	return fmt.Sprintf("--revision %d --preview-revision %d --yes", s.TargetRevision, s.PreviewRevision)
+	selection, split := fmt.Sprint("--revision ", s.TargetRevision), ""
+	if s.LastUndoneRevision != 0 {
+		selection = "--undo " + FormatRevisions(s.TargetRevision+1, s.LastUndoneRevision)
+	}
+	if !s.IsAtomic {
+		split = " --allow-split"
+	}
+	return fmt.Sprintf("%s --preview-revision %d --yes%s", selection, s.PreviewRevision, split)
 }
 
 // WriteText prints the counts, and what follows with or without a confirmation.
 func (s Summary) WriteText(output io.Writer, isConfirmed bool) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "From revision %d back to revision %d: %d keys to create, %d to update, %d to delete, and %d leased keys to skip\n",
-		s.PreviewRevision, s.TargetRevision, s.Counts[Create], s.Counts[Update], s.Counts[Delete], s.Counts[SkipLeased])
+	if s.LastUndoneRevision == 0 {
+		fmt.Fprintf(&text, "From revision %d back to revision %d", s.PreviewRevision, s.TargetRevision)
+	} else {
+		fmt.Fprintf(&text, "Undoing revision %s at revision %d", FormatRevisions(s.TargetRevision+1, s.LastUndoneRevision), s.PreviewRevision)
+	}
+	fmt.Fprintf(&text, ": %d keys to create, %d to update, %d to delete, and %d leased keys to skip\n", s.Counts[Create], s.Counts[Update], s.Counts[Delete], s.Counts[SkipLeased])
+	if count := s.Counts[SkipChanged]; count > 0 {
+		fmt.Fprintf(&text, "%d keys have changed since revision %d, and are left as they are\n", count, s.LastUndoneRevision)
+	}
 	if !s.IsAtomic {
-		text.WriteString("This revert takes several transactions, so it is not atomic: clients will see it partly done\n")
+		fmt.Fprintf(&text, "This revert has %d keys and %d bytes, but a transaction holds %d (--max-txn-ops) and %d (--max-request-bytes).\n"+
+			"If it is split, it is not atomic: clients will see it partly done\n", s.Size.KeyCount, s.Size.ByteCount, s.Limit.KeyCount, s.Limit.ByteCount)
 	}
 	switch {
-	case s.Counts[Create]+s.Counts[Update]+s.Counts[Delete] == 0:
-	case isConfirmed:
-		fmt.Fprintf(&text, "Writing. If this is interrupted, resume it with %s\n", s.FormatFlags())
+	case s.Size.KeyCount == 0:
+	case !isConfirmed:
+		fmt.Fprintf(&text, "Nothing was changed. To write exactly this difference, replace --at, --revision or --undo with %s\n", s.FormatFlags())
+	case s.IsAtomic:
+		fmt.Fprintf(&text, "Writing in one transaction. If this is interrupted, repeat it with %s\n", s.FormatFlags())
 	default:
-		fmt.Fprintf(&text, "Nothing was changed. To write exactly this difference, replace --at or --revision with %s\n", s.FormatFlags())
+		fmt.Fprintf(&text, "If the writes are interrupted, resume them with %s\n", s.FormatFlags())
 	}
 	_, err := io.WriteString(output, text.String())
 	return err
@@ -107,6 +137,6 @@ func (s Summary) WriteText(output io.Writer, isConfirmed bool) error {
 
 // WriteText prints one line.
 func (o Outcome) WriteText(output io.Writer) error {
-	_, err := fmt.Fprintf(output, "Reverted %d keys; %d were already reverted, and %d had changed since the preview\n", o.Written, o.AlreadyReverted, o.Changed)
+	_, err := fmt.Fprintf(output, "Reverted %d keys; %d were already reverted, and %d had changed since\n", o.Written, o.AlreadyReverted, o.Changed)
 	return err
 }

@@ -2,23 +2,24 @@ package revert
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"math"
+	"log/slog"
 	"os"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/ops/replay"
-	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // snapshot is a file with the selected keys at one revision, in order. A prefix may be larger than the memory.
@@ -27,93 +28,127 @@ type snapshot struct {
 	revision int64
 }
 
-// takeSnapshot reads point from the members if they still hold it, and otherwise from the bucket.
-func (o *Options) takeSnapshot(ctx context.Context, path string, point replay.Point) (snapshot, error) {
-	logger := o.Source.Store.Logger
-	if point.Revision == 0 {
-		if revision, err := o.findRevision(ctx, point); err == nil {
-			point = replay.Point{Revision: revision}
-		} else {
-			logger.Info("replaying the bucket's log, because no member tells the revision of that time", "reason", err)
-		}
-	}
-	if point.Revision != 0 {
-		switch err := writeSnapshot(path, func(write func(*mvccpb.KeyValue) error) error { return o.scanMembers(ctx, point.Revision, write) }); {
-		case err == nil:
-			return snapshot{path, point.Revision}, nil
-		case !errors.Is(err, rpctypes.ErrCompacted):
-			return snapshot{}, fmt.Errorf("read %v: %w", point, err)
-		}
-		logger.Info("replaying the bucket's log, because the revision is compacted", "revision", point.Revision)
-	}
-	replayed, err := o.Source.Open(ctx, o.Directory, point)
-	if replayed == nil {
-		return snapshot{}, err
-	}
-	if err == nil {
-		err = writeSnapshot(path, func(write func(*mvccpb.KeyValue) error) error { return o.scanState(ctx, replayed, write) })
-	}
-	taken := snapshot{path, replayed.Revision()}
-	return taken, errors.Join(err, replayed.Close())
+// snapshotSet holds the snapshots of one plan.
+type snapshotSet struct {
+	options    *Options
+	byRevision map[int64]snapshot
 }
 
-// findRevision returns the revision that was current at point.Time.
-func (o *Options) findRevision(ctx context.Context, point replay.Point) (revision int64, err error) {
+// takeSnapshot reads point from the members if they still hold it, and otherwise replays. A replay also takes baseRevision, unless that is 0.
+func (s snapshotSet) takeSnapshot(ctx context.Context, point replay.Point, baseRevision int64) (snapshot, error) {
+	o := s.options
+	if point.Revision == 0 {
+		if revision, err := o.findRevision(ctx, point.Time); err == nil {
+			point = replay.Point{Revision: revision}
+		} else {
+			slog.Info("replaying the bucket's log, because no member tells the revision of that time", "reason", status.Convert(err).Message())
+		}
+	}
+	if taken, exists := s.byRevision[point.Revision]; exists {
+		return taken, nil
+	}
+	query := replay.KeyQuery{Keys: o.Keys, Point: point, BaseRevision: baseRevision}
+	if point.Revision != 0 {
+		taken, err := s.writeSnapshots(ctx, query, o.scanMembers)
+		if err == nil {
+			return taken, nil
+		} else if !errors.Is(err, rpctypes.ErrCompacted) {
+			return snapshot{}, fmt.Errorf("read %v: %w", point, err)
+		}
+		slog.Info("replaying the bucket's log, because the revision is compacted", "revision", point.Revision)
+	}
+	return s.writeSnapshots(ctx, query, o.scanReplay)
+}
+
+// findRevision returns the revision that was current at instant.
+func (o *Options) findRevision(ctx context.Context, instant time.Time) (_ int64, err error) {
 	// Successive calls reach different members, and one that has just started remembers little.
 	for range o.Client.Endpoints() {
-		var response *adminpb.OriginsResponse
-		response, err = adminpb.NewHistoryClient(o.Client.ActiveConnection()).ListOrigins(ctx, &adminpb.OriginsRequest{AfterDate: point.Time.UnixMilli(), Limit: 1})
-		if err == nil && len(response.Entries) > 0 {
-			next := response.Entries[0]
-			return next.BaseRevision, o.Source.CheckDate(ctx, point.Time, next.Position, next.Date)
-		} else if err == nil {
-			return response.Revision, o.Source.CheckDateAfterLog(ctx, point.Time.UnixMilli())
+		var response *adminpb.RevisionResponse
+		if response, err = adminpb.NewOperatorClient(o.Client.ActiveConnection()).FindRevision(ctx, &adminpb.RevisionRequest{Date: instant.UnixMilli()}); err == nil {
+			return response.Revision, nil
 		}
 	}
 	return 0, err
 }
 
-func (o *Options) scanMembers(ctx context.Context, revision int64, visit func(*mvccpb.KeyValue) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	request := &pb.RangeRequest{Key: o.Keys.Key, RangeEnd: o.Keys.End, Revision: revision}
-	stream, err := pb.NewKVClient(o.Client.ActiveConnection()).RangeStream(ctx, request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
-	for err == nil {
-		var response *pb.RangeStreamResponse
-		if response, err = stream.Recv(); errors.Is(err, io.EOF) {
+// scanMembers ignores query.BaseRevision.
+func (o *Options) scanMembers(ctx context.Context, query replay.KeyQuery) error {
+	request := &pb.RangeRequest{Key: query.Keys.Key, RangeEnd: query.Keys.End, Revision: query.Point.Revision}
+	if err := query.Visit(request.Revision, nil); err != nil {
+		return err
+	}
+	return rpctypes.Error(adminpb.ReceiveStream(ctx, pb.NewKVClient(o.Client.ActiveConnection()).RangeStream, request, func(response *pb.RangeStreamResponse) error {
+		return visitKeys(query, request.Revision, response.GetRangeResponse().GetKvs())
+	}))
+}
+
+func (o *Options) scanReplay(ctx context.Context, query replay.KeyQuery) error {
+	if o.Source != nil {
+		return o.Source.ScanKeys(ctx, o.Directory, query)
+	}
+	request := &adminpb.ReplayRequest{
+		Key: query.Keys.Key, RangeEnd: query.Keys.End, Revision: query.Point.Revision, Date: adminpb.ConvertToDate(query.Point.Time), BaseRevision: query.BaseRevision,
+	}
+	var revision int64
+	err := adminpb.ReceiveStream(ctx, adminpb.NewOperatorClient(o.Client.ActiveConnection()).ReplayKeys, request, func(response *adminpb.ReplayResponse) error {
+		if response.Notice.Log(); response.Revision != 0 && response.Revision != revision {
+			revision = response.Revision
+			if err := query.Visit(revision, nil); err != nil {
+				return err
+			}
+		}
+		return visitKeys(query, revision, response.Kvs)
+	})
+	if err != nil {
+		return fmt.Errorf("replay %v on a member: %w", query.Point, err)
+	}
+	return nil
+}
+
+func visitKeys(query replay.KeyQuery, revision int64, keyValues []*mvccpb.KeyValue) error {
+	for _, keyValue := range keyValues {
+		if err := query.Visit(revision, keyValue); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeSnapshots adds each state that scan visits, and returns the first.
+func (s snapshotSet) writeSnapshots(ctx context.Context, query replay.KeyQuery, scan func(context.Context, replay.KeyQuery) error) (snapshot, error) {
+	var written []snapshot
+	var file *os.File
+	writer := bufio.NewWriter(nil)
+	finishFile := func() error {
+		if file == nil {
 			return nil
 		}
-		for _, keyValue := range response.GetRangeResponse().GetKvs() {
-			err = cmp.Or(err, visit(keyValue))
+		return cmp.Or(writer.Flush(), file.Close())
+	}
+	query.Visit = func(revision int64, keyValue *mvccpb.KeyValue) (err error) {
+		if keyValue != nil {
+			_, err = protodelim.MarshalTo(writer, keyValue)
+			return err
 		}
-	}
-	return rpctypes.Error(err)
-}
-
-func (o *Options) scanState(ctx context.Context, replayed *replay.State, visit func(*mvccpb.KeyValue) error) error {
-	view, err := replayed.Store().NewView()
-	if err != nil {
+		if err := finishFile(); err != nil {
+			return err
+		}
+		if file, err = os.CreateTemp(s.options.Directory, "keys-"); err == nil {
+			writer.Reset(file)
+			written = append(written, snapshot{file.Name(), revision})
+		}
 		return err
 	}
-	defer view.Close()
-	scanErr := view.Scan(mvcc.Query{Key: o.Keys.Key, End: o.Keys.End}, func(keyValue *mvccpb.KeyValue) bool {
-		err = cmp.Or(ctx.Err(), visit(keyValue))
-		return err == nil
-	})
-	return cmp.Or(err, scanErr)
-}
-
-func writeSnapshot(path string, scan func(write func(*mvccpb.KeyValue) error) error) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
+	if err := cmp.Or(scan(ctx, query), finishFile()); err != nil {
+		return snapshot{}, err
+	} else if len(written) == 0 {
+		return snapshot{}, fmt.Errorf("the replay of %v has returned no state", query.Point)
 	}
-	writer := bufio.NewWriter(file)
-	err = scan(func(keyValue *mvccpb.KeyValue) error {
-		_, err := protodelim.MarshalTo(writer, keyValue)
-		return err
-	})
-	return cmp.Or(err, writer.Flush(), file.Close())
+	for _, taken := range written {
+		s.byRevision[taken.revision] = taken
+	}
+	return written[0], nil
 }
 
 // snapshotReader iterates over a snapshot.
@@ -134,6 +169,14 @@ func (s snapshot) open() (*snapshotReader, error) {
 	r := &snapshotReader{file: file, reader: bufio.NewReader(file)}
 	r.take()
 	return r, nil
+}
+
+// takeKey advances only if the current key is key, and otherwise returns nil.
+func (r *snapshotReader) takeKey(key []byte) *mvccpb.KeyValue {
+	if !bytes.Equal(r.current.GetKey(), key) {
+		return nil
+	}
+	return r.take()
 }
 
 // take returns the current key and advances.

@@ -23,6 +23,7 @@ const (
 	pinsName            = "pins" // Only releases up to 0.1.2 write it.
 	SnapshotName        = "snapshot"
 	ReplayName          = "replay"
+	InspectionName      = "inspection"
 	IncomingName        = "incoming"
 	ReplacedName        = "replaced"
 	appliedName         = "applied-entries"
@@ -58,7 +59,7 @@ func Lock(fs vfs.FS, path string) (*Directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read data directory: %w", err)
 	}
-	for _, name := range []string{StateName, pinsName, SnapshotName, ReplayName, IncomingName, ReplacedName, string(Diverged), string(Unconfirmed)} {
+	for _, name := range []string{StateName, pinsName, SnapshotName, ReplayName, InspectionName, IncomingName, ReplacedName, string(Diverged), string(Unconfirmed)} {
 		if slices.Contains(names, name) && !slices.Contains(names, lockName) {
 			return nil, fmt.Errorf("data directory %s contains %q but no %q, so it is not a member's (choose an empty --data-dir)", path, name, lockName)
 		}
@@ -67,7 +68,7 @@ func Lock(fs vfs.FS, path string) (*Directory, error) {
 	if directory.lock, err = fs.Lock(directory.GetPath(lockName)); err != nil {
 		return nil, fmt.Errorf("lock data directory %s (stop the member that uses it, or choose another --data-dir): %w", path, err)
 	}
-	err = errors.Join(localfs.SyncDirectory(fs, path), directory.removeAll(pinsName, SnapshotName, ReplayName, IncomingName))
+	err = errors.Join(localfs.SyncDirectory(fs, path), directory.removeAll(pinsName, SnapshotName, ReplayName, InspectionName, IncomingName))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("prepare data directory: %w", err), directory.lock.Close())
 	}

@@ -74,6 +74,25 @@ func (s *State) CheckAdmin(identity Identity) error {
 	return nil
 }
 
+// ErrNotOperator has the code of etcd's denial, and names the remedy.
+var ErrNotOperator = status.Error(codes.PermissionDenied,
+	"tailrace: permission denied: this needs the root role, or the role that `tailrace settings --operator-role` names")
+
+// CheckOperator is CheckAdmin, but also admits the users of operatorRole, unless that is empty. It grants access to no value.
+func (s *State) CheckOperator(identity Identity, operatorRole string) error {
+	if !s.IsEnabled() {
+		return s.CheckAuthRequirement(identity)
+	}
+	account, err := s.findCaller(identity)
+	if err != nil || s.isAdmin(account) || operatorRole != "" && account.hasRole(s.findDefinedRole(operatorRole)) {
+		return err
+	}
+	return ErrNotOperator
+}
+
+// HasRole reports whether RoleAdd has created the role called name.
+func (s *State) HasRole(name string) bool { return s.findDefinedRole(name) != nil }
+
 // Meter is told the number of roles before each search of their permissions, and
 // may end a check with an error. The numbers depend only on the log.
 type Meter func(roleCount int) error

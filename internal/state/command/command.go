@@ -104,6 +104,8 @@ const (
 	// FeatureOriginConfirmation is the feature version from which members pass on entries without a check of
 	// cluster.json, and each holds back the acknowledgements of its own writes until a check covers them.
 	FeatureOriginConfirmation = 5
+	// FeatureOperator is the feature version from which Settings has an OperatorRole, and the state records who queued for a lock.
+	FeatureOperator = 5
 	// MinServingFeatureVersion is the lowest one at which a member serves clients. It applies older logs, and then raises the cluster.
 	MinServingFeatureVersion = FeatureStrictApply
 	// FeatureVersion is the newest version of the apply rules that this build has.
@@ -133,6 +135,8 @@ type Settings struct {
 	// ClusterName lets clients recognize the cluster. As a setting it is in every backup, so a restore inherits it.
 	// It needs FeatureClusterName, unless it is empty.
 	ClusterName string `json:"cluster_name,omitzero"`
+	// OperatorRole names the role whose users pass auth.State.CheckOperator. It needs FeatureOperator, unless it is empty.
+	OperatorRole string `json:"operator_role,omitzero"`
 }
 
 // DefaultRecoveryWindow is that of a new cluster for production.

@@ -261,6 +261,9 @@ func (s *Settings) Encode(w *codec.Writer) {
 	if s.FeatureVersion >= FeatureClusterName {
 		w.WriteString(s.ClusterName)
 	}
+	if s.FeatureVersion >= FeatureOperator {
+		w.WriteString(s.OperatorRole)
+	}
 }
 
 // DecodeSettings reads what Settings.Encode wrote. It fails on a feature version
@@ -284,6 +287,9 @@ func DecodeSettings(r *codec.Reader) Settings {
 	}
 	if settings.FeatureVersion >= FeatureClusterName {
 		settings.ClusterName = r.ReadString()
+	}
+	if settings.FeatureVersion >= FeatureOperator {
+		settings.OperatorRole = r.ReadString()
 	}
 	return settings
 }

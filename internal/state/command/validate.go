@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"unicode/utf8"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -307,8 +308,20 @@ func ValidateSettings(s Settings) error {
 		return status.Errorf(codes.InvalidArgument, "tailrace: the recovery window must not be negative and needs feature version %d, but is %v at version %d",
 			FeatureBoundedApply, s.RecoveryWindow, s.FeatureVersion)
 	}
-	if err := cmp.Or(s.WorkLimits.Validate(), s.ValidateClientLimits(), s.ValidateClusterName()); err != nil {
+	if err := cmp.Or(s.WorkLimits.Validate(), s.ValidateClientLimits(), s.ValidateClusterName(), s.ValidateOperatorRole()); err != nil {
 		return status.Errorf(codes.InvalidArgument, "tailrace: %v", err)
+	}
+	return nil
+}
+
+// ValidateOperatorRole checks OperatorRole, and names it as its flag does.
+func (s Settings) ValidateOperatorRole() error {
+	const maxRoleBytes = 256
+	switch {
+	case s.OperatorRole != "" && s.FeatureVersion < FeatureOperator:
+		return fmt.Errorf("--operator-role needs feature version %d, not %d", FeatureOperator, s.FeatureVersion)
+	case len(s.OperatorRole) > maxRoleBytes || !utf8.ValidString(s.OperatorRole):
+		return fmt.Errorf("--operator-role must be UTF-8 of at most %d bytes, not %.40q", maxRoleBytes, s.OperatorRole)
 	}
 	return nil
 }
