@@ -40,11 +40,31 @@ On this machine 0.3 only stalled on four cores, so a harder case was added: `-le
 
 The window of hedges was a wrong guess: the member's own results freed its slots as fast as renewals committed.
 
+## Two cores
+
+The build above closed 94,431 channels on two cores of the shared machine, and 225, 3 and 0 on an idle one. A throwaway build then counted requests, proposals and ended streams by cause, every 2 s.
+The store runs in the clients' process, so their repeats raise its latency to 1-6 s. The members made that worse in four ways:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A stall of 1 s while another member commits, or any of 2.5 s, ended all streams and discarded the results of their renewals. | Each member lost all its streams three or four times, once with 66,000 renewals in the log. It answered almost nothing for 20 s. | A stream with renewals in the log waits for them until 9.8 s before its client's first deadline. Leases of up to 15 s move as before. |
+| Any lease that was renewed in the last 5 s of *serving* time counted as new, and so as urgent. That includes each late repeat, and a quarter of all leases after an outage. | The window reached 65,536 within 2 s, and hedges used both budgets. | A lease is new until 5 s after its first renewal. Its remaining time includes the outage, as its client's does. |
+| Without that error, a window of 2,048 at a latency of 2 s allowed 1,000 renewals a second. | 2,500 proposals against 100,000 requests a second, in the first 6 s | The window grows by 2,048 for each 200 ms that a commit takes, unless apply lags. |
+| A repeat cost a goroutine switch and two lookups of the lease. | A quarter of the member's profile | Requests pass to the handler 32 at a time, and a repeat needs no lookup. |
+
+On the shared machine, at load averages of 30-140 and one run each, the closed channels were 113,112 without these changes, 56,885 without the third, and 5,861 with all.
+
+On an idle machine, six runs shared the memory and the caches, three of each build. That is harder than the single runs above. The counts are from the outage on:
+
+| Build | Closed channels, each run | Closed earlier, while the leases were granted |
+|---|---|---|
+| Before | 125, 63,124, 2,124 | 16, 11, 5 |
+| After | 180, 0, 0, 0, 0 | 0, 0, 0, 30, 245 |
+
+Six other runs before and four after were cut off by a limit of 200 s that was too short, and have no result.
+
 ## Left
 
-**The case on two cores is not fixed.** The last runs of 0.2 and of the chosen build were simultaneous, on different cores, so the machine's load is an unlikely explanation.
-That build also closed 8,774 channels while the leases were granted, against 4; the table leaves those out. Streams still ended during the recovery.
-The first change alone did better than all later builds, but in a quieter period, so a later change may have made it worse. Unrelated changes to the log and to expiry entered between the builds.
-The next steps are simultaneous runs of those builds on an idle machine, and a count of ended streams by cause.
+**Two cores can still close a few channels.** While 4,000 callers grant leases, both cores are saturated, and `clientv3` gives the first renewal of a lease only 5 s.
 
 Each repeat still costs a read and a response, because clients may count responses. A stream with more than 4,096 due leases can still need a command for each repeat.

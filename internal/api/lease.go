@@ -23,10 +23,9 @@ type leaseService struct {
 func newLeaseService(s *Server) *leaseService { return &leaseService{Server: s} }
 
 func (s *Server) startRenewalQueue() {
-	renewals := &renewalQueue{server: s, busyStreams: map[*renewalStream]struct{}{}}
+	renewals := &renewalQueue{server: s, busyStreams: map[*renewalStream]struct{}{}, leaderStreams: map[*renewalStream]struct{}{}}
 	s.renewals = renewals
-	cancelStoreCtx := renewals.renewStoreContext()
-	s.tasks.Go(func() { renewals.runStallMonitor(s.drainCtx, cancelStoreCtx) })
+	s.tasks.Go(func() { renewals.runStallMonitor(s.drainCtx) })
 }
 
 func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {

@@ -84,6 +84,45 @@ func TestWindowGrowsForASlowStoreButNotBehindApply(t *testing.T) {
 	require.Equal(t, renewalWindow<<maxWindowDoublings, queue.computeWindow(overdue, now), "a peer answers the hedges")
 }
 
+func TestWindowFollowsTheCommitLatency(t *testing.T) {
+	peers, now := &peerFixture{}, time.Now()
+	queue, stream := &renewalQueue{server: &Server{peers: peers}, latency: windowPeriod}, &renewalStream{readyAt: now, allowedDelay: maxRenewalDelay}
+	require.Equal(t, renewalWindow, queue.computeWindow(stream, now))
+	queue.latency = 3 * windowPeriod
+	require.Equal(t, 3*renewalWindow, queue.computeWindow(stream, now))
+	queue.refillWindow(time.Hour)
+	require.Equal(t, renewalWindow<<maxWindowDoublings, queue.computeWindow(stream, now))
+	peers.lag.Store(int64(minBacklogLag))
+	require.Equal(t, renewalWindow, queue.computeWindow(stream, now), "apply causes the latency")
+}
+
+func TestStallEndsAStreamWithProposalsOnlyNearItsDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, streams, endedNames := &renewalQueue{}, map[*renewalStream]struct{}{}, []string(nil)
+		openStream := func(name string, proposedCount int, timeouts ...time.Duration) *renewalStream {
+			stream := queue.openStream(func(error) { endedNames = append(endedNames, name) })
+			stream.proposedCount, stream.newest, streams[stream] = proposedCount, map[int64]*renewal{}, struct{}{}
+			for id, timeout := range timeouts {
+				stream.newest[int64(id)] = &renewal{deadline: time.Now().Add(timeout)}
+			}
+			return stream
+		}
+		listEnded := func() []string {
+			endedNames = nil
+			queue.endStalledStreams(streams, errBypassed)
+			return endedNames
+		}
+		openStream("idle", 0)
+		openStream("waiting", 0, time.Hour)
+		mixed := openStream("mixed", 2, time.Hour, firstResponseTimeout)
+		openStream("long", 1, failoverReserve+3*time.Second)
+		require.ElementsMatch(t, []string{"idle", "waiting", "mixed"}, listEnded())
+		delete(mixed.newest, 1)
+		time.Sleep(3 * time.Second)
+		require.ElementsMatch(t, []string{"idle", "waiting", "long"}, listEnded())
+	})
+}
+
 func TestRepeatOfAnAnsweredRenewalFollowsTheWaitingStreams(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := &renewalQueue{server: &Server{}, proposedCount: 2 * renewalWindow << maxWindowDoublings}

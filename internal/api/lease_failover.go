@@ -48,7 +48,7 @@ func (s *Server) runKeepAliveCall(ctx context.Context, run func(context.Context)
 		}
 		return rpctypes.ErrGRPCNoLeader
 	}
-	err := s.runCancelableCall(ctx, *s.renewals.storeCtx.Load(), run)
+	err := s.runCancelableCall(ctx, context.Background(), run) // runStallMonitor ends it with "no leader".
 	if (errors.Is(err, errBypassed) || errors.Is(err, errPartitioned) || errors.Is(err, errRenewalsLag)) && s.hasLoginToken(ctx) {
 		transport.DivertClient(ctx, divertDelay)
 	}
@@ -67,12 +67,6 @@ func isEviction(ctx context.Context, err error) bool {
 func (s *Server) hasLoginToken(ctx context.Context) bool {
 	_, err := s.state.Auth().ReadClaims(getToken(ctx))
 	return err == nil
-}
-
-func (q *renewalQueue) renewStoreContext() context.CancelFunc {
-	ctx, cancel := context.WithCancel(context.Background())
-	q.storeCtx.Store(&ctx)
-	return cancel
 }
 
 // refusedTokens holds the tokens of the keep-alive streams that were refused with "no leader".

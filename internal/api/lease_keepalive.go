@@ -21,6 +21,9 @@ const (
 	maxPendingRequests = 8 * maxPendingRenewals
 )
 
+// receivedRequestCount is the number of requests that pass to the handler with one goroutine switch.
+const receivedRequestCount = 32
+
 // keepAliveRequest is a request that waits for its response.
 type keepAliveRequest struct {
 	renewal *renewal
@@ -56,9 +59,13 @@ type keepAliveCall struct {
 func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (err error) {
 	ctx, cancel := context.WithCancelCause(transport.Context())
 	defer cancel(nil)
-	requests := receiveRequests(ctx, cancel, transport.Recv)
+	var request pb.LeaseKeepAliveRequest
+	ids := receiveBufferedRequests(ctx, cancel, receivedRequestCount, func() (int64, error) {
+		err := transport.RecvMsg(&request)
+		return request.ID, err
+	})
 	call := keepAliveCall{leaseService: s, stream: s.renewals.openStream(cancel)}
-	call.stream.divertClient = newClientDiverter(ctx)
+	call.stream.configure(newClientDiverter(ctx), requiresLeader(ctx))
 	defer func() {
 		if call.denial == nil && isEviction(ctx, err) {
 			call.stream.origin.Evict()
@@ -66,22 +73,20 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (
 		call.stream.close()
 	}()
 
-	for requests != nil && call.denial == nil || len(call.pending) > 0 {
-		admitted := requests
-		if call.renewalCount >= maxPendingRenewals || len(call.pending) >= maxPendingRequests || call.denial != nil {
+	for ids != nil && call.denial == nil || len(call.pending) > 0 {
+		admitted := ids
+		if !call.acceptsRequests() {
 			admitted = nil
 		}
 		select {
-		case request, isOpen := <-admitted:
+		case id, isOpen := <-admitted:
 			if !isOpen {
-				requests = nil
+				ids = nil
 				continue
 			}
-			identity, err := s.authorize(ctx, (*auth.State).CheckUser)
-			if err != nil {
+			if err := call.addRequests(ctx, id, ids); err != nil {
 				return err
 			}
-			call.pending = append(call.pending, keepAliveRequest{call.acquireRenewal(request.ID, identity), 1})
 		case <-call.stream.hasResults:
 			if err := call.sendResponses(ctx, transport); err != nil {
 				return err
@@ -91,6 +96,25 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (
 		}
 	}
 	return call.denial
+}
+
+func (c *keepAliveCall) acceptsRequests() bool {
+	return c.renewalCount < maxPendingRenewals && len(c.pending) < maxPendingRequests && c.denial == nil
+}
+
+// addRequests adds the request for id, and those that already wait in ids.
+func (c *keepAliveCall) addRequests(ctx context.Context, id int64, ids <-chan int64) error {
+	waitingCount := len(ids) // They have arrived before the authorization.
+	identity, err := c.authorize(ctx, (*auth.State).CheckUser)
+	if err != nil {
+		return err
+	}
+	for ; ; id, waitingCount = <-ids, waitingCount-1 {
+		c.pending = append(c.pending, keepAliveRequest{c.acquireRenewal(id, identity), 1})
+		if waitingCount == 0 || !c.acceptsRequests() {
+			return nil
+		}
+	}
 }
 
 func (c *keepAliveCall) acquireRenewal(id int64, identity auth.Identity) *renewal {

@@ -25,6 +25,9 @@ const (
 	// has waited for its allowed delay, so that a slow store loses no lease to it.
 	renewalWindow      = 2048
 	maxWindowDoublings = 5
+	// The window also grows by renewalWindow for each windowPeriod that a commit takes. Other writes are delayed by
+	// the rate of renewals, which a slow commit would otherwise lower just when the clients begin to repeat them.
+	windowPeriod = 200 * time.Millisecond
 	// maxBacklogDoublings replaces maxWindowDoublings while apply lags by minBacklogLag.
 	maxBacklogDoublings = 2
 	minBacklogLag       = 500 * time.Millisecond
@@ -46,6 +49,8 @@ type renewal struct {
 	allowedDelay time.Duration
 	// requestedAt is since when the stream has had an unanswered request for the lease.
 	requestedAt time.Time
+	// deadline is when its client gives up without a response.
+	deadline time.Time
 	// proposedAt is zero until the proposal, and index locates the result.
 	proposedAt time.Time
 	index      int
@@ -76,6 +81,8 @@ type renewalStream struct {
 
 	// newest has the last renewal of each lease, until it is done.
 	newest map[int64]*renewal
+	// minDeadline is at or before each of their deadlines.
+	minDeadline time.Time
 	// ready holds the renewals that wait only for the window. The most urgent
 	// has waited since readyAt, and may do so for allowedDelay.
 	ready         []*renewal
@@ -122,22 +129,32 @@ type renewalQueue struct {
 	// waiting holds the streams with ready renewals, and busyStreams those with any.
 	waiting     streamHeap
 	busyStreams map[*renewalStream]struct{}
-	hedges      renewalHedges
+	// leaderStreams holds the open streams with "hasleader".
+	leaderStreams map[*renewalStream]struct{}
+	hedges        renewalHedges
 	// latency is that of the last renewal that got a result.
 	latency time.Duration
 	// hasNewResult and maxGroupSize belong to observeGroupSize.
 	hasNewResult bool
 	maxGroupSize int
-	// wasRefused is set when the log's intake is too full for a renewal.
-	wasRefused bool
+	// writeStall is the last argument of refillWindow.
+	writeStall time.Duration
 
-	// storeCtx ends when the store becomes unreachable, and is then replaced.
-	storeCtx      atomic.Pointer[context.Context]
-	refusedTokens refusedTokens
+	// outageCheckCount counts the rounds of runStallMonitor in which this member could not renew leases.
+	outageCheckCount atomic.Int64
+	refusedTokens    refusedTokens
 }
 
 func (q *renewalQueue) openStream(fail context.CancelCauseFunc) *renewalStream {
 	return &renewalStream{queue: q, hasResults: make(chan struct{}, 1), fail: fail, divertClient: func() {}, origin: new(lease.Stream)}
+}
+
+func (s *renewalStream) configure(divertClient func(), requiresLeader bool) {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	if s.divertClient = divertClient; requiresLeader {
+		s.queue.leaderStreams[s] = struct{}{}
+	}
 }
 
 // close drops the renewals that are not yet proposed.
@@ -149,18 +166,19 @@ func (s *renewalStream) close() {
 		heap.Remove(&q.waiting, s.heapIndex)
 	}
 	delete(q.busyStreams, s)
+	delete(q.leaderStreams, s)
 	s.isClosed, s.newest, s.ready = true, nil, nil
 }
 
-// computeAllowedDelay takes the times of lease.Expirer.GetTimer. A missing lease may be one that was just granted.
-func computeAllowedDelay(age, remaining time.Duration) time.Duration {
+// computeResponseTimeout returns how long a client waits for a response. A missing lease may be one that was just granted.
+func computeResponseTimeout(urgency lease.Urgency) time.Duration {
 	switch {
-	case age == 0 && remaining == 0:
-		remaining = firstResponseTimeout
-	case age < firstResponseTimeout:
-		remaining = min(remaining, firstResponseTimeout)
+	case urgency == lease.Urgency{}:
+		return firstResponseTimeout
+	case urgency.RenewedFor < firstResponseTimeout:
+		return min(urgency.Remaining, firstResponseTimeout)
 	}
-	return limitAllowedDelay(remaining)
+	return urgency.Remaining
 }
 
 func limitAllowedDelay(remaining time.Duration) time.Duration {
@@ -170,8 +188,6 @@ func limitAllowedDelay(remaining time.Duration) time.Duration {
 // requestRenewal returns a renewal of the lease that is proposed after the call began.
 func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewal {
 	q := s.queue
-	q.server.backend.Leases().BeginRenewal(id)
-	allowedDelay := computeAllowedDelay(q.server.backend.Leases().GetTimer(id))
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	previous := s.newest[id]
@@ -179,18 +195,27 @@ func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewa
 		previous.identity = identity
 		return previous
 	}
+	if previous != nil {
+		// The lease has an open renewal, which resume leaves open for this one.
+		s.newest[id] = &renewal{stream: s, id: id, identity: identity, allowedDelay: previous.allowedDelay, requestedAt: previous.requestedAt, deadline: previous.deadline}
+		return s.newest[id]
+	}
+	now, timeout := time.Now(), computeResponseTimeout(q.server.backend.Leases().BeginRenewal(id))
+	next := &renewal{stream: s, id: id, identity: identity, allowedDelay: limitAllowedDelay(timeout), requestedAt: now, deadline: now.Add(timeout)}
 	if s.newest == nil {
-		s.newest, q.busyStreams[s] = map[int64]*renewal{}, struct{}{}
+		s.newest, s.minDeadline, q.busyStreams[s] = map[int64]*renewal{}, next.deadline, struct{}{}
 	}
-	next := &renewal{stream: s, id: id, identity: identity, allowedDelay: allowedDelay}
-	if s.newest[id] = next; previous == nil {
-		next.requestedAt = time.Now()
-		q.markReady(next, next.requestedAt)
-		q.proposeReady()
-	} else {
-		next.requestedAt = previous.requestedAt
-	}
+	s.newest[id] = next
+	s.lowerMinDeadline(next)
+	q.markReady(next, now)
+	q.proposeReady()
 	return next
+}
+
+func (s *renewalStream) lowerMinDeadline(r *renewal) {
+	if r.deadline.Before(s.minDeadline) {
+		s.minDeadline = r.deadline
+	}
 }
 
 func (q *renewalQueue) markReady(r *renewal, since time.Time) {
@@ -208,11 +233,14 @@ func (q *renewalQueue) markReady(r *renewal, since time.Time) {
 // computeWindow returns the window for the ready renewals of s. Behind a backlog of apply, more renewals would only time
 // out and be sent again. That does not hold while peers answer the hedges, because a hedge needs a proposal.
 func (q *renewalQueue) computeWindow(s *renewalStream, now time.Time) int {
-	doublings := min(now.Sub(s.readyAt)/s.allowedDelay, maxWindowDoublings)
-	if peers := q.server.peers; peers != nil && peers.GetApplyLag() >= minBacklogLag && now.Sub(q.hedges.answeredAt) > hedgeLifetime {
-		doublings = min(doublings, maxBacklogDoublings)
+	window := renewalWindow << min(now.Sub(s.readyAt)/s.allowedDelay, maxWindowDoublings)
+	if peers := q.server.peers; peers == nil || peers.GetApplyLag() < minBacklogLag {
+		return max(window, renewalWindow*int(min(max(q.latency, q.writeStall)/windowPeriod, 1<<maxWindowDoublings)))
 	}
-	return renewalWindow << doublings
+	if now.Sub(q.hedges.answeredAt) > hedgeLifetime {
+		return min(window, renewalWindow<<maxBacklogDoublings)
+	}
+	return window
 }
 
 // proposeReady fills the window. It takes whole streams, because each answers in order.
@@ -229,7 +257,7 @@ func (q *renewalQueue) proposeReady() {
 		for readyIndex, r := range ready {
 			pending, index, err := q.server.backend.StartProposal(r.newCommand())
 			if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-				s.ready, q.wasRefused = ready[readyIndex:], true
+				s.ready = ready[readyIndex:]
 				heap.Push(&q.waiting, s)
 				return
 			}
@@ -246,13 +274,12 @@ func (q *renewalQueue) proposeReady() {
 	}
 }
 
-func (q *renewalQueue) retryRefusedProposals() {
+// refillWindow proposes the renewals for which the window has grown, and those that the log's intake has refused.
+func (q *renewalQueue) refillWindow(writeStall time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.wasRefused {
-		q.wasRefused = false
-		q.proposeReady()
-	}
+	q.writeStall = writeStall
+	q.proposeReady()
 }
 
 // resume implements continuation.
@@ -275,7 +302,7 @@ func (r *renewal) resume(results []state.Result, err error) {
 		return
 	}
 	// A client that has closed its stream during a stall may be trying another member.
-	if !s.isClosed || time.Since(r.requestedAt) < minPartitionedStall {
+	if !s.isClosed && s.newest[r.id] == r || s.isClosed && time.Since(r.requestedAt) < minPartitionedStall {
 		q.server.backend.Leases().ConfirmRenewal(r.id, s.origin)
 	}
 	response, err := getResponse[*pb.LeaseKeepAliveResponse](results[r.index])
@@ -298,8 +325,10 @@ func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResp
 	case s.isClosed:
 	case next != r && r.getTTL() > 0:
 		// Its client now gets a TTL from r, so it goes after the streams that still wait for one.
-		next.allowedDelay = limitAllowedDelay(time.Duration(r.getTTL()) * time.Second)
-		q.markReady(next, time.Now())
+		now, ttl := time.Now(), time.Duration(r.getTTL())*time.Second
+		next.allowedDelay, next.deadline = limitAllowedDelay(ttl), now.Add(ttl)
+		s.lowerMinDeadline(next)
+		q.markReady(next, now)
 	case next != r:
 		q.markReady(next, r.proposedAt)
 	case len(s.newest) > 1:

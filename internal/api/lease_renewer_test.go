@@ -71,6 +71,17 @@ func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
 			openGate()
 			waitUntil(t, stalled.isDone.Load)
 		}, false},
+		"a repeat is unanswered": {func(t *testing.T, f *peerFixture, _ pb.Lease_LeaseKeepAliveClient) {
+			openGate, queue := f.backend.closeGate(t), f.server.renewals
+			stream := queue.openStream(func(error) {})
+			first := stream.requestRenewal(shortLeaseID, auth.Identity{})
+			stream.requestRenewal(shortLeaseID, auth.Identity{})
+			queue.mutex.Lock()
+			queue.proposedCount += 2 * renewalWindow << maxWindowDoublings // The repeat waits for the window.
+			queue.mutex.Unlock()
+			openGate()
+			waitUntil(t, first.isDone.Load)
+		}, false},
 		"a renewal is unanswered": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
 			f.backend.closeGate(t)
 			require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: shortLeaseID}))

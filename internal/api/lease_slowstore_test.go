@@ -32,9 +32,8 @@ func TestOutageAfterTwoSlowStoreCallsDoesNotCountTowardTheTTL(t *testing.T) {
 	callStore := func(context.Context) error {
 		if callCount++; callCount == 3 {
 			f.backend.isUnreachable.Store(true)
-			for range 2 { // The second cancellation follows a whole round of the monitor.
-				<-(*f.server.renewals.storeCtx.Load()).Done()
-			}
+			// The second check follows a whole round of the monitor.
+			waitUntil(t, func() bool { return f.server.renewals.outageCheckCount.Load() >= 2 })
 			f.backend.isUnreachable.Store(false)
 			stopExpirer()
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -29,6 +30,8 @@ const (
 	// can cause. One with maxFailoverTime left also outlasts the wait until maxIsolatedSilence.
 	minFailoverTime = 1900 * time.Millisecond
 	maxFailoverTime = minFailoverTime + maxIsolatedSilence
+	// failoverReserve is the time before its client's deadline until which a stream waits for its proposals in a stall.
+	failoverReserve = 2 * maxFailoverTime
 )
 
 var errPartitioned = status.Error(codes.Unavailable, "tailrace: this member cannot write to the store, and does not hear all other members")
@@ -37,17 +40,16 @@ var errRenewalsLag = status.Error(codes.Unavailable, "tailrace: this member lags
 
 // runStallMonitor acts on the renewals that get no result while other members may count their
 // TTLs. It hedges them, or ends their streams so that the clients move to one of those in time.
-func (q *renewalQueue) runStallMonitor(ctx context.Context, cancelStoreCtx context.CancelFunc) {
+func (q *renewalQueue) runStallMonitor(ctx context.Context) {
 	wakeup.RunPeriodically(ctx, monitorInterval, func(time.Time) {
 		if !q.server.backend.IsStoreReachable() {
 			q.server.backend.Leases().ObserveUnreachableStore()
 		}
 		if !q.canRenewLeases() {
-			cancelPrevious := cancelStoreCtx
-			cancelStoreCtx = q.renewStoreContext()
-			cancelPrevious()
+			q.endStalledStreams(q.leaderStreams, rpctypes.ErrGRPCNoLeader)
+			q.outageCheckCount.Add(1)
 		}
-		q.retryRefusedProposals()
+		q.refillWindow(q.server.backend.Leases().GetLogStatus().WriteStall)
 		if q.server.peers != nil {
 			q.sendHedges()
 			q.detectUnansweredHedges()
@@ -55,13 +57,34 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context, cancelStoreCtx conte
 			q.endLaggingStreams()
 		}
 		if q.server.backend.Leases().IsBypassed() {
-			q.mutex.Lock()
-			defer q.mutex.Unlock()
-			for s := range q.busyStreams {
-				s.fail(errBypassed)
-			}
+			q.endStalledStreams(q.busyStreams, errBypassed)
 		}
 	})
+}
+
+func (q *renewalQueue) endStalledStreams(streams map[*renewalStream]struct{}, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for s := range streams {
+		if !s.canAwaitProposals() {
+			s.fail(err)
+		}
+	}
+}
+
+// canAwaitProposals reports whether s has renewals in the log, and time to move to another member later. The end of a
+// stream discards their results. If load causes the stall, that adds to the load (journal/renewal-bursts.md).
+func (s *renewalStream) canAwaitProposals() bool {
+	if s.proposedCount == 0 {
+		return false
+	}
+	if time.Until(s.minDeadline) <= failoverReserve {
+		s.minDeadline = time.Now().Add(2 * failoverReserve)
+		for _, r := range s.newest {
+			s.lowerMinDeadline(r)
+		}
+	}
+	return time.Until(s.minDeadline) > failoverReserve
 }
 
 func (q *renewalQueue) endPartitionedStreams() {

@@ -113,6 +113,9 @@ func TestRepeatedKeepAlivesShareOneLaterCommand(t *testing.T) {
 }
 
 func TestAllowedDelayFollowsTheClientsDeadline(t *testing.T) {
+	computeAllowedDelay := func(age, remaining time.Duration) time.Duration {
+		return limitAllowedDelay(computeResponseTimeout(lease.Urgency{RenewedFor: age, Remaining: remaining}))
+	}
 	require.Equal(t, maxRenewalDelay, computeAllowedDelay(20*time.Second, 40*time.Second))
 	require.Equal(t, 500*time.Millisecond, computeAllowedDelay(52*time.Second, 8*time.Second))
 	require.Positive(t, computeAllowedDelay(time.Minute, 0))

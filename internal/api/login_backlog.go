@@ -125,11 +125,11 @@ func (w *loginWave) observeQueue(now time.Time, memberCount int) (isBacklogged b
 
 // runLoginMonitor suspends the lease timers of all members during a backlog, because any of them may expire a lease.
 func (s *authService) runLoginMonitor(ctx context.Context) {
-	storeCtx := *s.renewals.storeCtx.Load()
+	var outageCheckCount int64
 	wakeup.RunPeriodically(ctx, loginCheckInterval, func(now time.Time) {
 		// An outage ends the keep-alive streams, and clientv3 logs in before each new one.
-		if storeCtx.Err() != nil {
-			storeCtx = *s.renewals.storeCtx.Load()
+		if count := s.renewals.outageCheckCount.Load(); count != outageCheckCount {
+			outageCheckCount = count
 			s.wave.requestRestart()
 		}
 		if groupSize := s.backend.GetApplyProgress().MemberCount; s.wave.observeQueue(now, groupSize) {

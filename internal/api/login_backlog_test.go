@@ -92,9 +92,8 @@ func TestWaitingLoginsAfterAnOutageSuspendLeaseTimers(t *testing.T) {
 	waitForWaveConnections(t, service, 1)
 	require.Never(t, f.backend.expirer.IsSuspended, 4*loginCheckInterval, pollInterval)
 
-	storeCtx := *f.server.renewals.storeCtx.Load()
 	f.backend.isUnreachable.Store(true)
-	<-storeCtx.Done()
+	waitUntil(t, func() bool { return f.server.renewals.outageCheckCount.Load() > 0 })
 	f.backend.isUnreachable.Store(false)
 	waitUntil(t, f.backend.expirer.IsSuspended)
 }

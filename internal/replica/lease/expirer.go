@@ -106,14 +106,18 @@ type Expirer struct {
 // NewExpirer returns an Expirer for the leases of state.Machine.SnapshotLeases.
 func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
 	periods := Periods{cmp.Or(config.Periods.Failover, DefaultFailoverPeriod), cmp.Or(config.Periods.Reconnect, DefaultReconnectPeriod)}
+	now := config.Scheduler.Now()
 	e := &Expirer{
 		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, query: ageQuery{isDue: true}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
 		timers: timerSet{
-			serving: servingClock{servedAt: config.Scheduler.Now()}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime,
+			serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime,
 			failover: failoverRules{periods: periods, presentAt: unknownTime, majorityLaggedAt: unknownTime, lagEnds: [classCount]time.Duration{unknownTime, unknownTime}},
 		},
 	}
 	e.timers.update(leases, &e.bounds)
+	for _, t := range e.timers.timers {
+		t.firstRenewedAt = now
+	}
 	return e
 }
 

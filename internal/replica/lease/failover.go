@@ -48,14 +48,29 @@ type Stream struct{ isEvicted atomic.Bool }
 // Evict records that the member, and not the client, has ended the stream.
 func (s *Stream) Evict() { s.isEvicted.Store(true) }
 
+// Urgency tells how soon a lease's client needs a response. It is zero for a missing lease.
+type Urgency struct {
+	// RenewedFor is the time since the first renewal that this member knows of, and 0 before it.
+	RenewedFor time.Duration
+	// Remaining is the time after which a client without a response gives up. Unlike a timer, it also runs during an interruption.
+	Remaining time.Duration
+}
+
 // BeginRenewal records a request to renew a lease, from a client or a peer. Until
 // ConfirmRenewal, the client may give up on this member, so the lease has a failover period.
-func (e *Expirer) BeginRenewal(id int64) {
+func (e *Expirer) BeginRenewal(id int64) Urgency {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if t := e.timers.timers[id]; t != nil {
-		t.hasOpenRenewal = true
+	t := e.timers.timers[id]
+	if t == nil {
+		return Urgency{}
 	}
+	t.hasOpenRenewal = true
+	now, remaining := e.config.Scheduler.Now(), t.end-e.timers.serving.now
+	if t.committedAfter != unknownTime {
+		remaining = min(remaining, t.committedAfter+t.getTTL()-now)
+	}
+	return Urgency{RenewedFor: max(now-t.firstRenewedAt, 0), Remaining: max(remaining, 0)}
 }
 
 // ConfirmRenewal records that this member's own proposal has answered a request on stream.

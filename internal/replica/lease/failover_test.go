@@ -110,6 +110,25 @@ func TestUnconfirmedRenewalHasAFailoverPeriod(t *testing.T) {
 	})
 }
 
+func TestUrgencyCountsFromTheFirstRenewalAndThroughAnOutage(t *testing.T) {
+	const elapsed, outage = time.Second, 4 * time.Second
+	runCluster(t, 1, func(c *cluster) {
+		renewer := c.members[0]
+		require.Zero(t, renewer.BeginRenewal(1))
+		c.readsTail = true
+		c.grantLeases(1, int64(time.Minute.Seconds()))
+		c.sleep(10 * time.Second)
+		require.Zero(t, renewer.BeginRenewal(1).RenewedFor)
+		c.renewFor(20*elapsed, elapsed)
+		require.GreaterOrEqual(t, renewer.BeginRenewal(1).RenewedFor, 19*elapsed)
+		c.outageStart, c.outageEnd = c.sim.Now(), c.sim.Now()+10*outage
+		c.sleep(10 * outage)
+		_, timerRemaining := renewer.GetTimer(1)
+		require.Greater(t, timerRemaining, time.Minute-2*outage)
+		require.InDelta(t, time.Minute-10*outage, renewer.BeginRenewal(1).Remaining, float64(outage))
+	})
+}
+
 func TestDeniedRenewalDoesNotExtendALease(t *testing.T) {
 	runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {
 		c.sleep(shortTTL)

@@ -37,6 +37,8 @@ type timer struct {
 	end time.Duration
 	// committedAfter is a scheduler time before the commit of the renewal, or unknownTime.
 	committedAfter time.Duration
+	// firstRenewedAt is the scheduler time at which this member started or applied the first renewal. It is never until then.
+	firstRenewedAt time.Duration
 	// stream carried the last confirmed renewal, or is nil. It and hasOpenRenewal outlast
 	// the apply of a renewal, because one that commits late does not bring its client back.
 	stream         *Stream
@@ -126,8 +128,10 @@ func (s *timerSet) update(changes state.LeaseChanges, bounds *commitBounds) (for
 			continue
 		}
 		if t == nil {
-			t = &timer{}
+			t = &timer{firstRenewedAt: never}
 			s.timers[change.ID] = t
+		} else {
+			t.firstRenewedAt = min(t.firstRenewedAt, s.serving.advancedAt)
 		}
 		t.LeaseChange, t.committedAfter = change, bounds.boundCommitTime(change.RenewedPosition)
 		t.class, t.end = classFailover, min(now+t.getTTL(), s.computeEndByClock(t))
