@@ -154,11 +154,19 @@ func (r *asyncRead) prepareAndExecute(ctx context.Context) (response, error) {
 	return r.execute(ctx, identity)
 }
 
-// answer reads one small value on the calling goroutine. Any other read may
+// answer reads one small value on the calling goroutine, if it is local. Any other read may
 // take long or wait for memory.
 func (r *asyncRead) answer(identity auth.Identity) {
-	if r.isSingleKey() && r.server.canReadWithoutReservation(r.Context, r.rangeRequest.Key) &&
-		!r.server.state.Store().MayFetchValue(r.rangeRequest.Key, r.rangeRequest.Revision) {
+	if r.isSingleKey() && r.server.state.Store().MayFetchValue(r.rangeRequest.Key, r.rangeRequest.Revision) {
+		// Reservations for the wait would limit such reads to a few hundred at once.
+		go r.readAndFinish(identity)
+	} else {
+		r.readAndFinish(identity)
+	}
+}
+
+func (r *asyncRead) readAndFinish(identity auth.Identity) {
+	if r.isSingleKey() && r.server.canReadWithoutReservation(r.Context, r.rangeRequest.Key) {
 		var buffer *state.RangeBuffer
 		if r.transport != nil { // It encodes the response before finish returns.
 			buffer = rangeBufferPool.Get().(*state.RangeBuffer)
