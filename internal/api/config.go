@@ -78,7 +78,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.ListenMetricsURLs, "listen-metrics-urls", c.ListenMetricsURLs, "additional `URLs` that serve only metrics and health checks")
 	flags.BoolVar(&c.AllowInsecure, "allow-insecure", c.AllowInsecure, "serve clients beyond loopback without TLS or authentication")
 	flags.BoolVar(&c.EnablePprof, "enable-pprof", c.EnablePprof, "serve Go profiles under /debug/pprof/ on the client URLs")
-	flags.BoolVar(&c.EnableGateway, "enable-grpc-gateway", c.EnableGateway, "serve the API as JSON under /v3/")
+	flags.BoolVar(&c.EnableGateway, "enable-grpc-gateway", c.EnableGateway, "serve the API as JSON under /v3/, and the console under /ui/")
 	flags.StringSliceVar(&c.CORSOrigins, "cors", c.CORSOrigins, "`origins` of the web pages that may use the client URLs, or * (default: none)")
 	flags.StringSliceVar(&c.AllowedHosts, "host-whitelist", c.AllowedHosts, "`names` that the Host header of a request without TLS may have (default: all)")
 	flags.StringVar(&c.CertFile, "cert-file", c.CertFile, "PEM `file` with the certificate of https client URLs")

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/nilvane/tailrace/internal/api/console"
 	"github.com/nilvane/tailrace/internal/api/gateway"
 )
 
@@ -46,6 +47,7 @@ func (l *Listener) newClientMux(metricsHandler http.Handler) *http.ServeMux {
 	if l.config.EnableGateway {
 		mux.HandleFunc("/v3/", l.serveGateway)
 		mux.HandleFunc("/v3beta/", l.serveGateway)
+		console.Register(mux)
 	}
 	if l.config.EnablePprof {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)

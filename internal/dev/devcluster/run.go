@@ -165,6 +165,7 @@ func printProcesses(options Options, layout Layout, store *Process, members []*P
 	// The store checks no credentials, but the AWS SDK sends no request without them.
 	fmt.Fprintf(table, "\nStatus:    AWS_ACCESS_KEY_ID=any AWS_SECRET_ACCESS_KEY=any tailrace status --store %s --s3-endpoint %s\n",
 		StoreURL, layout.StoreEndpoint)
+	fmt.Fprintf(table, "Console:   http://%s/ui\n", addresses[0])
 	fmt.Fprintf(table, "Endpoints: %s\nThe cluster is ready. Press Ctrl-C to stop it.\n", strings.Join(addresses, ","))
 	return table.Flush()
 }

@@ -6,12 +6,17 @@ const { setTimeout: sleep } = require('node:timers/promises');
 const { EtcdLeaseInvalidError, EtcdLockFailedError } = require('etcd3');
 const { connectToMembers, endpoints } = require('./connect');
 
+/**
+ * @param {AsyncIterable<import('etcd3').IWatchResponse[]>} responses
+ * @param {number} eventCount
+ */
 async function receiveEvents(responses, eventCount) {
   const events = [];
   for await (const [response] of responses) {
     events.push(...response.events);
-    if (events.length >= eventCount) return events;
+    if (events.length >= eventCount) break;
   }
+  return events;
 }
 
 test('a write is readable on the other members', async t => {
@@ -36,6 +41,7 @@ test('large and concurrent requests share a connection', async t => {
 
 test('a transaction runs the branch that its comparison selects', async t => {
   const [first, second] = connectToMembers(t);
+  /** @type {(client: import('etcd3').Etcd3, value: string) => Promise<import('etcd3').ITxnResponse>} */
   const createKey = (client, value) =>
     client.if('/txn', 'Create', '==', 0).then(client.put('/txn').value(value)).else(client.get('/txn')).commit();
   assert.equal((await createKey(first, 'winner')).succeeded, true);

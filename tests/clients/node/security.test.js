@@ -3,7 +3,7 @@ const { test } = require('node:test');
 const etcd3 = require('etcd3');
 const { connectToMembers, secureOptions } = require('./connect');
 
-const { password } = secureOptions.auth;
+const password = secureOptions.auth?.password ?? '';
 
 test('a user reaches only the keys of its role', async t => {
   const [first, second] = connectToMembers(t, { auth: { username: 'app', password } });
@@ -44,6 +44,7 @@ test('a wrong password is refused', async t => {
 });
 
 test('a client without a certificate is refused', { skip: !secureOptions.credentials }, async t => {
+  assert.ok(secureOptions.credentials);
   const [client] = connectToMembers(t, { credentials: { rootCertificate: secureOptions.credentials.rootCertificate } });
   await assert.rejects(client.get('/app/key').exec(), etcd3.GRPCUnavailableError);
 });

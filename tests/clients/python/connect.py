@@ -10,7 +10,7 @@ ENDPOINTS = os.environ["ENDPOINTS"].split(",")
 TIMEOUT_SECONDS = 60
 
 
-def connect_to_members(**options):
+def connect_to_members(**options: str | None) -> list[etcd3.Etcd3Client]:
     """Returns one client for each member.
 
     They stay open, because closing one makes its watch thread print a traceback.
