@@ -50,3 +50,19 @@ The longest gap between the writes of one stock Go client, with three members on
 The steps in these figures are gRPC's: a refused client tries again after about 1, 2.6 and 5.2 s.
 GCS takes one change of an object a second. So seals waited for each recent entry, which made the command's part 1.8-2.4 s instead of 0.7-0.8 s, and a self-test there takes about 2 s.
 The self-test still precedes the member's first claim, because the member's own endpoint may be a gateway that the command did not test.
+
+### At the reference load
+
+`scripts/benchmark-move BINARY 3GB 70`: seven members, 4,000 connections and 250,000 watches on an idle 32-core machine, with 3 GB and truncation. One run, with no wrong answer:
+
+| | Copied | Seal to activation | No write acknowledged | Slowest write | All watches resumed | Writes that the generator could not queue |
+|---|---|---|---|---|---|---|
+| S3 to Azure | 3.6 GiB | 0.8 s | 1.6 s | 2.6 s | 4.7 s | 11,406 |
+| Azure to GCS | 5.3 GiB | 0.8 s | 2.6 s | **6.0 s** | 5.9 s | 23,276 |
+
+An earlier run is void, because the host withheld over a third of the processors' time.
+In the second move, one member took 5 s longer than the others to close its generation. The likely cause is that Pebble's `Close` waits for running compactions, whose size grows with the data.
+Of twelve graceful stops during a preload of small values, the slowest took 6.0, 3.7 and 2.5 s. `mvcc.Store.Close` now cancels the compactions, and the slowest took 1.2 s.
+A following member also no longer rewrites its record in the source. The run at the reference load precedes both changes, and **none had 20 GB**.
+
+With one member and 5 GB, the command copied 6.2 GiB in 20 s with 830 MB of memory. Killed just after the seal, it was repeated in 2.8 s.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/audit"
@@ -97,6 +98,9 @@ func (m *member) runMembership(ctx context.Context, port *peerPort) error {
 	err = group.Wait()
 	if errors.Is(context.Cause(membershipCtx), errDuplicateID) && errors.Is(err, context.Canceled) {
 		return errDuplicateID // The record stays the other member's.
+	}
+	if errors.As(err, new(*logformat.SealedError)) {
+		return err // Clients wait, and no member reads this prefix's records again.
 	}
 	if audit.IsPrefixLost(err) {
 		return err // A record would be a stray under the prefix.

@@ -67,7 +67,7 @@ func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 		file = vfs.NewMemFile(nil)
 	}
 	buffer := bufio.NewWriterSize(file, f.store.limits.fileBufferBytes)
-	return &createdFile{File: file, store: f.store, buffer: buffer, hidesErrors: !isTable}, nil
+	return &createdFile{File: file, store: f.store, buffer: buffer, hidesErrors: !isTable, isCancellable: isTable && category == compactionCategory}, nil
 }
 
 func (f *engineFS) MkdirAll(path string, mode os.FileMode) error {
@@ -181,6 +181,8 @@ type createdFile struct {
 	store       *Store
 	buffer      *bufio.Writer
 	hidesErrors bool
+	// isCancellable is set for the output table of a compaction.
+	isCancellable bool
 }
 
 // runUnlessFailed runs operation only while the store is intact.
@@ -196,6 +198,9 @@ func (f *createdFile) runUnlessFailed(operation func() error) error {
 }
 
 func (f *createdFile) Write(data []byte) (int, error) {
+	if f.isCancellable && f.store.cancelsCompactions.Load() {
+		return 0, pebble.ErrCancelledCompaction
+	}
 	err := f.runUnlessFailed(func() error {
 		_, err := f.buffer.Write(data)
 		return err

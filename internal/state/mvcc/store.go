@@ -53,6 +53,8 @@ type Store struct {
 	needsPreviousValues atomic.Bool
 
 	backgroundTasks sync.WaitGroup
+	// cancelsCompactions is set by Close. Pebble would wait for them, for seconds in which the member serves nothing.
+	cancelsCompactions atomic.Bool
 
 	isClosed atomic.Bool
 	closing  chan struct{}
@@ -191,7 +193,9 @@ func (s *Store) Close() error {
 	s.current.Load().release()
 	s.openSnapshots.Wait()
 	s.blobs.closeFiles(func(string) bool { return true })
-	return errors.Join(s.flushMemtables(), s.database.Close())
+	flushErr := s.flushMemtables()
+	s.cancelsCompactions.Store(true)
+	return errors.Join(flushErr, s.database.Close())
 }
 
 // Stats returns the figures of the last committed batch.
