@@ -56,11 +56,15 @@ func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
 			require.ErrorIs(t, getError(refused.Recv()), rpctypes.ErrGRPCNoLeader)
 		}, false},
 		"the member evicts the connection": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
-			// The oldest connection of the host with the most yields to another host.
-			for range testLimits.ConnectionCount - 1 {
-				f.listener.budget.Admit(netip.MustParseAddr("127.0.0.1"), func() {}).SetCallCount(1)
+			// A connection of the host with the most yields to another host. The other connections of that host return at once.
+			isOtherEvicted := true
+			for isOtherEvicted {
+				for f.listener.budget.GetStatistics().ConnectionCount < testLimits.ConnectionCount {
+					f.listener.budget.Admit(netip.MustParseAddr("127.0.0.1"), func() { isOtherEvicted = true }).SetCallCount(1)
+				}
+				isOtherEvicted = false
+				f.listener.budget.Admit(netip.IPv6Loopback(), func() {}).Close()
 			}
-			f.listener.budget.Admit(netip.IPv6Loopback(), func() {})
 			require.Error(t, getError(stream.Recv()))
 		}, false},
 		"the client leaves during a stall": {func(t *testing.T, f *peerFixture, _ pb.Lease_LeaseKeepAliveClient) {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/nilvane/tailrace/internal/api/transport"
+	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
 // The response metadata of a probe. A zone can be any text, so its key is a binary one.
@@ -26,6 +27,7 @@ func (s *Server) registerProbe(zone string) {
 		}
 		// Package client chooses members itself, and would not probe a connection that takes no new calls.
 		transport.ExemptFromShedding(stream)
+		budget.GetClient(stream.Context()).IgnoreCall()
 		fields := metadata.Pairs(zoneKey, zone, clusterNameKey, s.state.Settings().ClusterName)
 		if health, _ := s.health.Check(stream.Context(), &grpc_health_v1.HealthCheckRequest{}); health.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
 			fields.Set(unreadyKey, "true")

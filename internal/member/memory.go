@@ -40,11 +40,10 @@ func (m *member) divideResources() (err error) {
 	// Only a replay fills ApplyBytes, and a member uploads after it has caught up.
 	m.config.Checkpoints.BufferBytes = m.memory.ApplyBytes / 4
 	descriptors := budget.GetDescriptors()
-	clientLimits, monitorLimits := m.memory.Clients, budget.Unlimited
-	clientLimits.ConnectionCount = min(clientLimits.ConnectionCount, descriptors.ClientCount)
+	clientLimits, monitorLimits := m.memory.Clients.LimitConnections(descriptors.ClientCount), budget.Unlimited
 	monitorLimits.ConnectionCount = descriptors.MonitoringCount
 	m.clients, m.monitors = budget.NewClients(clientLimits), budget.NewClients(monitorLimits)
-	m.logger.Info("resource limits", "memory_mib", m.memory.TotalBytes>>20, "cache_mib", m.memory.CacheBytes>>20, "max_connections", clientLimits.ConnectionCount)
+	m.logger.Info("resource limits", "memory_mib", m.memory.TotalBytes>>20, "cache_mib", m.memory.CacheBytes>>20, "max_connections", clientLimits.ConnectionCount-clientLimits.SpareCount)
 	return nil
 }
 
@@ -61,7 +60,8 @@ func init() {
 		clientStatistic("memory_response_bytes", "Budget held by responses and watch events.", func(s budget.Statistics) int64 { return s.ResponseBytes }),
 		clientStatistic("client_connections", "Open client connections.", func(s budget.Statistics) int64 { return int64(s.ConnectionCount) }),
 		clientStatistic("client_connections_refused_total", "Connections refused at the limit.", func(s budget.Statistics) int64 { return s.RefusedConnectionCount }),
-		clientStatistic("client_connections_evicted_total", "Connections closed to admit another.", func(s budget.Statistics) int64 { return s.EvictedConnectionCount }),
+		clientStatistic("client_connections_evicted_total", "Connections closed to admit another, except unused trials.", func(s budget.Statistics) int64 { return s.EvictedConnectionCount }),
+		clientStatistic("client_connection_trials_total", "gRPC connections accepted at the limit, which stay only if they are used at once.", func(s budget.Statistics) int64 { return s.TrialCount }),
 		clientStatistic("client_calls_reset_total", "Calls ended to reclaim their memory.", func(s budget.Statistics) int64 { return s.ResetCallCount }),
 	)
 }

@@ -111,10 +111,14 @@ func mountDisk(t *testing.T, member *testcluster.Member, diskBytes int) {
 
 // readMetric returns 0 for a metric that is absent, as between generations.
 func readMetric(t testing.TB, member *testcluster.Member, name string) float64 {
+	return readAnyMetric(t, member, "tailrace_"+name)
+}
+
+func readAnyMetric(t testing.TB, member *testcluster.Member, name string) float64 {
 	response, err := http.Get(member.Endpoint() + "/metrics")
 	require.NoError(t, err)
 	defer response.Body.Close()
-	match := regexp.MustCompile(`(?m)^tailrace_` + name + ` (.*)$`).FindSubmatch(testassert.RequireOK(io.ReadAll(response.Body))(t))
+	match := regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindSubmatch(testassert.RequireOK(io.ReadAll(response.Body))(t))
 	if match == nil {
 		return 0
 	}

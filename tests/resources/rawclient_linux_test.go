@@ -22,7 +22,7 @@ const frameBytes = 16 << 10
 // stalledClient is a gRPC connection that discards what it receives and never
 // extends a window, as a client does whose application has stopped reading.
 type stalledClient struct {
-	t        *testing.T
+	t        testing.TB
 	framer   *http2.Framer
 	block    bytes.Buffer
 	encoder  *hpack.Encoder
@@ -31,14 +31,18 @@ type stalledClient struct {
 	acknowledgements chan struct{}
 }
 
-func dialTCP(t *testing.T, member *testcluster.Member) net.Conn {
+func dialTCP(t testing.TB, member *testcluster.Member) net.Conn {
 	conn := testassert.RequireOK(net.Dial("tcp", member.Address))(t)
 	t.Cleanup(func() { conn.Close() })
 	return conn
 }
 
-func dialStalled(t *testing.T, member *testcluster.Member) *stalledClient {
-	conn := dialTCP(t, member)
+func dialStalled(t testing.TB, member *testcluster.Member) *stalledClient {
+	return startStalled(t, dialTCP(t, member))
+}
+
+func startStalled(t testing.TB, conn net.Conn) *stalledClient {
+	t.Cleanup(func() { conn.Close() })
 	c := &stalledClient{t: t, framer: http2.NewFramer(conn, conn), acknowledgements: make(chan struct{}, 1)}
 	c.encoder = hpack.NewEncoder(&c.block)
 	testassert.RequireOK(io.WriteString(conn, http2.ClientPreface))(t)
@@ -81,7 +85,7 @@ func (c *stalledClient) sendData(data []byte, endsStream bool) {
 	}
 }
 
-func encodeMessage(t *testing.T, message proto.Message) []byte {
+func encodeMessage(t testing.TB, message proto.Message) []byte {
 	encoded := testassert.RequireOK(proto.Marshal(message))(t)
 	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded...)
 }

@@ -30,6 +30,8 @@ const (
 	prefaceStart = "PRI"
 )
 
+var errNoSlot = errors.New("the limit on connections is reached")
+
 // Router sends each accepted connection to the HTTP queue or the gRPC queue.
 type Router struct {
 	logger  *slog.Logger
@@ -147,26 +149,29 @@ func (r *Router) acceptConnections(listener net.Listener, config *tls.Config) {
 
 func (r *Router) routeConnection(raw netpoll.Conn, client *budget.Client, config *tls.Config) (isRouted bool) {
 	defer context.AfterFunc(r.ctx, func() { raw.Close() })()
-	conn, isGRPC, err := classifyConnection(raw, config)
+	conn, isGRPC, err := classifyConnection(budget.WithClient(r.ctx, client), raw, config)
 	if err != nil {
-		// A TCP health check connects and closes, which is no failure. Nor is an eviction.
-		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && r.ctx.Err() == nil {
+		// A TCP health check connects and closes, which is no failure. Nor is the limit on connections.
+		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && !errors.Is(err, errNoSlot) && r.ctx.Err() == nil {
 			r.logger.Warn("rejected a client connection", "remote", raw.RemoteAddr().String(), "error", err)
 		}
 		return false
 	}
-	target := r.httpQueue
+	target, admit := r.httpQueue, client.AdmitHTTP
 	if isGRPC {
-		target = r.grpcQueue.Load()
+		target, admit = r.grpcQueue.Load(), func() bool { return client.AdmitGRPC(r.ctx) }
+	}
+	if !target.isOpen() || !admit() {
+		return false
 	}
 	r.routed.Store(conn, client)
-	if isRouted = target != nil && target.offer(r.ctx, conn); !isRouted {
+	if isRouted = target.offer(r.ctx, conn); !isRouted {
 		r.routed.Delete(conn)
 	}
 	return isRouted
 }
 
-func classifyConnection(raw netpoll.Conn, config *tls.Config) (conn net.Conn, isGRPC bool, err error) {
+func classifyConnection(ctx context.Context, raw netpoll.Conn, config *tls.Config) (conn net.Conn, isGRPC bool, err error) {
 	if err := raw.SetDeadline(time.Now().Add(classifyTimeout)); err != nil {
 		return nil, false, err
 	}
@@ -174,7 +179,7 @@ func classifyConnection(raw netpoll.Conn, config *tls.Config) (conn net.Conn, is
 		conn = raw
 		isGRPC, err = peekPreface(raw)
 	} else {
-		conn, isGRPC, err = classifyTLS(netpoll.NewTLSTransport(raw), config)
+		conn, isGRPC, err = classifyTLS(ctx, netpoll.NewTLSTransport(raw), config)
 	}
 	if err != nil {
 		return nil, false, err
@@ -183,9 +188,9 @@ func classifyConnection(raw netpoll.Conn, config *tls.Config) (conn net.Conn, is
 }
 
 // classifyTLS does not trust a negotiated HTTP/2, because HAProxy's health checks then send HTTP/1 all the same.
-func classifyTLS(transport *netpoll.TLSTransport, config *tls.Config) (conn net.Conn, isGRPC bool, err error) {
+func classifyTLS(ctx context.Context, transport *netpoll.TLSTransport, config *tls.Config) (conn net.Conn, isGRPC bool, err error) {
 	secured := tls.Server(transport, config)
-	if err := secured.Handshake(); err != nil || secured.ConnectionState().NegotiatedProtocol != protocolHTTP2 {
+	if err := secured.HandshakeContext(ctx); err != nil || secured.ConnectionState().NegotiatedProtocol != protocolHTTP2 {
 		return secured, false, err
 	}
 	start := make([]byte, len(prefaceStart))

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/base/tlsfiles"
 )
 
@@ -71,6 +72,15 @@ func (c *Certificates) GetExpiries() (server, trustedCA time.Time) {
 // offers both protocols sends gRPC over the one that it gets.
 func (c *Certificates) newListenerConfig(servesHTTP2 func() bool) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		// The wait for a trial precedes the key exchange. gRPC clients do not offer HTTP/1.1.
+		if ctx := hello.Context(); slices.Contains(hello.SupportedProtos, protocolHTTP2) && !slices.Contains(hello.SupportedProtos, protocolHTTP1) {
+			if !budget.GetClient(ctx).AdmitGRPC(ctx) {
+				return nil, errNoSlot
+			}
+			if err := hello.Conn.SetDeadline(time.Now().Add(classifyTimeout)); err != nil {
+				return nil, err
+			}
+		}
 		if wait := c.options.WaitForHandshake; wait != nil {
 			if err := wait(hello.Context(), hello.Conn); err != nil {
 				return nil, err

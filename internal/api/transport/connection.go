@@ -27,6 +27,9 @@ const (
 	streamWindowBytes     = 256 << 10
 	connectionWindowBytes = 4 << 20
 
+	// maxIdleStreamCount is the size of a map with one group.
+	maxIdleStreamCount = 8
+
 	// drainPingTimeout limits the wait between the two GOAWAY frames of a drain.
 	drainPingTimeout = 2 * time.Second
 	// lingerTimeout limits the wait for the client to close. Closing first, with
@@ -55,24 +58,31 @@ type connection struct {
 	socket *netpoll.Socket
 	client *budget.Client
 	// ctx carries the peer and client.
-	ctx    context.Context
-	reader frameReader
+	ctx            context.Context
+	reader         frameReader
+	removeFromLink func()
 	// renewalStreamCount counts the calls for which isRenewalStream holds.
 	renewalStreamCount atomic.Int64
 
 	mutex sync.Mutex
-	// changed wakes the reader when it waits for output to be sent or calls to finish.
+	// changed wakes the reader when it waits for output to be sent.
 	changed sync.Cond
 	phase   phase
 	// phaseDeadline, unless zero, ends the handshake or the phase.
 	phaseDeadline time.Time
 	hasSettings   bool
+	hasInputEnded bool
+	// isSwept is set while the connection is in Server.sweeps.
+	isSwept      bool
+	partialInput partialInput
 
 	// streams holds the calls whose stream is open. callCount also includes
 	// those that have only a running handler left.
 	streams      map[uint32]*Call
 	callCount    int
 	lastStreamID uint32
+	// hasGrownStreams is set once streams has been larger than an idle connection may keep it.
+	hasGrownStreams bool
 	// extraStreamCount is added to Config.MaxStreams.
 	extraStreamCount int
 
@@ -105,8 +115,7 @@ func newConnection(server *Server, conn net.Conn, client *budget.Client) (*conne
 		shedding: shedState{openedAt: now},
 	}
 	c.changed.L = &c.mutex
-	c.reader.initialize()
-	c.reader.headers.metadataKeys = server.config.MetadataKeys
+	c.reader.table.maxBytes = headerTableBytes
 	c.writeSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(server.config.MaxStreams)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
@@ -116,25 +125,31 @@ func newConnection(server *Server, conn net.Conn, client *budget.Client) (*conne
 	return c, nil
 }
 
-// serve returns once the connection has closed and its calls have finished.
-func (c *connection) serve() {
-	evict := func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.markEvicted()
-		c.close()
-	}
-	if !c.client.SetCloser(evict) {
-		evict()
-	}
+// start locks mutex.
+func (c *connection) start() {
+	isAdmitted := c.client.SetClosers(c.evict, c.dismiss)
 	c.mutex.Lock()
+	c.startSweeps()
+	if !isAdmitted {
+		c.close() // Before the settings, so that the client backs off.
+	}
 	c.unlockAndFlush()
-	c.socket.ReadAll(c.consumeInput)
+	c.socket.Start(c)
+}
+
+// EndInput implements netpoll.Handler, and locks mutex.
+func (c *connection) EndInput() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.close()
-	for c.callCount > 0 {
-		c.changed.Wait()
+	c.chargePartialInput(0)
+	c.hasInputEnded = true
+	c.removeIfFinished()
+}
+
+func (c *connection) removeIfFinished() {
+	if c.hasInputEnded && c.callCount == 0 {
+		go c.server.removeConnection(c)
 	}
 }
 
@@ -142,6 +157,7 @@ func (c *connection) serve() {
 // client starts no more calls, so the second GOAWAY refuses none.
 func (c *connection) startDrain() {
 	if c.phase == phaseOpen {
+		c.startSweeps()
 		c.writeGoAway(math.MaxInt32, http2.ErrCodeNo, "")
 		c.writeFrame(http2.FramePing, 0, 0, drainPing[:])
 		c.phase, c.phaseDeadline = phaseAnnounced, time.Now().Add(drainPingTimeout)
@@ -208,9 +224,8 @@ func (c *connection) releaseCall(call *Call) {
 		c.renewalStreamCount.Add(-1)
 	}
 	c.callCount--
-	if c.client.SetCallCount(c.callCount); c.callCount == 0 && c.phase == phaseClosed {
-		c.changed.Broadcast()
-	}
+	c.client.SetCallCount(c.callCount)
+	c.removeIfFinished()
 }
 
 // resetStream reports a stream error. The stream need not be open.
@@ -229,6 +244,12 @@ func (c *connection) checkTimeouts(now time.Time) {
 			c.close()
 		}
 	}
+	if c.callCount > 0 {
+		c.client.SetCallCount(c.callCount) // Other connections may have taken or freed the memory for allowances.
+	} else if c.hasGrownStreams {
+		c.streams, c.hasGrownStreams = map[uint32]*Call{}, false
+	}
+	c.closeIfInputStalled(now)
 	c.resetStalledCalls(now)
 	c.addStreamsIfStalled()
 	c.checkKeepalive(now)

@@ -14,3 +14,18 @@ func (c *connection) markEvicted() {
 		call.isEvicted.Store(true)
 	}
 }
+
+// evict locks mutex.
+func (c *connection) evict() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.markEvicted()
+	c.close()
+}
+
+// dismiss locks mutex, and ends the connection without failing a call.
+func (c *connection) dismiss() {
+	c.mutex.Lock()
+	defer c.unlockAndScheduleFlush()
+	c.startDrain()
+}

@@ -5,17 +5,15 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
-
-const headerTableBytes = 4096
 
 var (
 	errProtocol    = http2.ConnectionError(http2.ErrCodeProtocol)
@@ -23,32 +21,60 @@ var (
 	errCompression = http2.ConnectionError(http2.ErrCodeCompression)
 )
 
-// frameReader is the state that only consumeInput uses.
+// frameReader is the state that only the methods of netpoll.Handler use.
 type frameReader struct {
 	// partial holds the start of a frame, and is nil between frames.
 	partial       []byte
 	prefaceLength int
+	table         headerTable
+	// frameParser is nil while the input pauses, except within a header block.
+	*frameParser
+}
+
+// frameParser has no state of a connection outside a header block, so idle connections hold none.
+type frameParser struct {
 	// framer reads from frame, which holds one whole frame, so it never waits.
 	frame   bytes.Reader
 	framer  *http2.Framer
-	decoder *hpack.Decoder
 	headers requestHeaders
+	// block holds the fragments so far while isInBlock is set.
+	block     []byte
+	isInBlock bool
 }
 
-func (r *frameReader) initialize() {
-	r.framer = http2.NewFramer(nil, &r.frame)
-	r.framer.SetReuseFrames()
-	r.decoder = hpack.NewDecoder(headerTableBytes, r.headers.addField)
-	r.decoder.SetMaxStringLength(maxHeaderListBytes)
+var parserPool = sync.Pool{New: func() any {
+	parser := new(frameParser)
+	parser.framer = http2.NewFramer(nil, &parser.frame)
+	parser.framer.SetReuseFrames()
+	return parser
+}}
+
+// PauseInput implements netpoll.Handler.
+func (c *connection) PauseInput(bufferedBytes int) {
+	r := &c.reader
+	if bufferedBytes += cap(r.partial); r.frameParser != nil {
+		bufferedBytes += maxFrameBytes + cap(r.block)
+	}
+	// Only the reader changes byteCount, so it may read it without mutex.
+	if bufferedBytes > freeInputBytes || c.partialInput.byteCount > 0 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.chargePartialInput(bufferedBytes)
+	}
 }
 
-// consumeInput handles the frames that data completes, and then sends all
+// ConsumeInput implements netpoll.Handler. It handles the frames that data completes, and then sends all
 // replies in one write. It does not retain data.
-func (c *connection) consumeInput(data []byte) (isOpen bool) {
+func (c *connection) ConsumeInput(data []byte) (isOpen bool) {
 	r, slot := &c.reader, c.acquireReadSlot(len(data))
+	if r.frameParser == nil {
+		r.frameParser = parserPool.Get().(*frameParser)
+		r.headers.metadataKeys = c.server.config.MetadataKeys
+	}
 	c.mutex.Lock()
 	c.isReading = true
 	c.pings.hasInput = true
+	c.startSweeps()
 	if expected := http2.ClientPreface[r.prefaceLength:]; expected != "" {
 		length := min(len(expected), len(data))
 		if !strings.HasPrefix(expected, string(data[:length])) {
@@ -79,7 +105,15 @@ func (c *connection) consumeInput(data []byte) (isOpen bool) {
 	default:
 		r.partial = slices.Clone(data)
 	}
-	r.frame.Reset(nil)
+	if r.frame.Reset(nil); c.phase >= phaseClosing {
+		r.frameParser = nil // An error may have left it in any state.
+	} else if !r.isInBlock {
+		parserPool.Put(r.frameParser)
+		r.frameParser = nil
+	}
+	if len(data) < dataLength {
+		c.partialInput.waitingSince = time.Time{}
+	}
 	c.isReading = false
 	isOpen, isCongested := c.phase != phaseClosed, c.getOutputLength() > maxOutputBytes
 	c.unlockAndFlush()
@@ -174,6 +208,7 @@ func (c *connection) findStream(id uint32) (*Call, error) {
 
 func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 	if frame.IsAck() {
+		c.client.RecordHandshake()
 		return nil
 	}
 	window := c.initialSendWindow
@@ -224,13 +259,14 @@ func (c *connection) handleHeaderFragment(fragment []byte, isLast bool) (ready *
 	if r.headers.encodedBytes += frameHeaderBytes + len(fragment); r.headers.encodedBytes > 2*maxHeaderListBytes {
 		return nil, http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
-	if _, err := r.decoder.Write(fragment); err != nil {
-		return nil, errCompression
+	if r.isInBlock || !isLast {
+		r.block = append(r.block, fragment...)
+		fragment = r.block
 	}
-	if !isLast {
+	if r.isInBlock = !isLast; r.isInBlock {
 		return nil, nil
 	}
-	if r.decoder.Close() != nil {
+	if r.block = nil; !r.table.decodeBlock(fragment, r.headers.addField) {
 		return nil, errCompression
 	}
 	return c.openStream(&r.headers)
@@ -261,6 +297,7 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 	}
 	c.streams[id] = call
 	c.callCount++
+	c.hasGrownStreams = c.hasGrownStreams || c.callCount > maxIdleStreamCount
 	c.client.SetCallCount(c.callCount)
 	if httpMethod := c.server.newHTTPMethod(headers); httpMethod != nil {
 		call.method = httpMethod

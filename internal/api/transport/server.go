@@ -1,6 +1,6 @@
 // Package transport is a gRPC server transport for many connections with small
-// calls. It serves generated service descriptions, as grpc.Server does, but a
-// connection has one goroutine, and a call needs no goroutine, timer, channel or
+// calls. It serves generated service descriptions, as grpc.Server does, but an
+// idle connection has no goroutine, and a call needs no goroutine, timer, channel or
 // map unless its handler does. See journal/grpc-cost.md for what that gains.
 package transport
 
@@ -18,11 +18,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/transport/netpoll"
 	"github.com/nilvane/tailrace/internal/base/budget"
-	"github.com/nilvane/tailrace/internal/base/cputime"
 )
-
-// sweepInterval is the precision of the timeouts of connections.
-const sweepInterval = 250 * time.Millisecond
 
 // Codec converts messages. It is used concurrently.
 type Codec interface {
@@ -92,6 +88,7 @@ type Server struct {
 	methods         map[string]*method
 	poller          *netpoll.Poller
 	flushes         flushQueue
+	sweeps          sweepList
 	bulk            bulkSlots
 	readSlots       readSlots
 	link            linkMonitor
@@ -196,53 +193,50 @@ func (s *Server) stop(action func(*connection)) {
 }
 
 func (s *Server) addConnection(conn net.Conn) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	client := s.config.TakeClient(conn)
 	var c *connection
+	s.mutex.Lock()
 	if !s.isStopping {
 		c, _ = newConnection(s, conn, client) // The client connects again.
 	}
+	if c != nil {
+		s.connections[c] = struct{}{}
+		s.tasks.Add(1)
+	}
+	s.mutex.Unlock()
 	if c == nil {
 		conn.Close()
 		client.Close()
 		return
 	}
-	s.connections[c] = struct{}{}
-	s.tasks.Go(func() {
-		defer s.link.addSocket(conn.RemoteAddr(), c)()
-		defer client.Close()
-		c.serve()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.connections, c)
-	})
+	c.removeFromLink = s.link.addSocket(conn.RemoteAddr(), c)
+	c.start()
 }
 
-// visitConnections calls action on each connection, under its lock. It reports
-// whether the server has stopped and has none left.
-func (s *Server) visitConnections(action func(*connection)) (isStopped bool) {
+// removeConnection runs once c has closed and its calls have finished.
+func (s *Server) removeConnection(c *connection) {
+	defer s.tasks.Done()
+	c.removeFromLink()
+	c.client.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
+}
+
+// visitConnections calls action on each connection, under its lock.
+func (s *Server) visitConnections(action func(*connection)) {
 	s.mutex.Lock()
 	connections := slices.AppendSeq(make([]*connection, 0, len(s.connections)), maps.Keys(s.connections))
-	isStopped = s.isStopping && len(connections) == 0
 	s.mutex.Unlock()
 	for _, c := range connections {
 		c.mutex.Lock()
 		action(c)
 		c.unlockAndScheduleFlush()
 	}
-	return isStopped
 }
 
-// runSweeps replaces a timer for each connection, which every read would reset.
-func (s *Server) runSweeps() {
-	ticker := time.NewTicker(sweepInterval)
-	defer ticker.Stop()
-	defer s.poller.Close()
-	for now := range ticker.C {
-		s.load.measureProcessors(now, cputime.Read())
-		if s.visitConnections(func(c *connection) { c.checkTimeouts(now) }) {
-			return
-		}
-	}
+func (s *Server) hasStopped() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isStopping && len(s.connections) == 0
 }

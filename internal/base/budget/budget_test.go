@@ -30,7 +30,8 @@ func TestPartsFitInEveryBudget(t *testing.T) {
 		for _, cacheBytes := range []int64{0, 16 << 20, 1 << 50} {
 			m := DivideMemory(totalBytes, cacheBytes)
 			sum := m.CacheBytes + m.ApplyBytes + m.WatchWindowBytes + m.Clients.RequestBytes + m.Clients.StreamBytes +
-				m.Clients.ResponseBytes + int64(m.Clients.ConnectionCount)*connectionBytes
+				m.Clients.ResponseBytes + m.Clients.ConnectionBytes
+			require.Less(t, int64(m.Clients.ConnectionCount)*idleConnectionBytes, m.Clients.ConnectionBytes)
 			require.LessOrEqual(t, sum, m.ProcessBytes)
 			require.Less(t, m.ProcessBytes, totalBytes)
 			require.GreaterOrEqual(t, m.CacheBytes, int64(16<<20))
@@ -142,7 +143,7 @@ func TestEvictionOrder(t *testing.T) {
 	admit("third", hostA, 1)
 	require.Nil(t, admit("refused", hostA))
 	require.Equal(t, []string{"unused", "idle"}, evicted)
-	require.False(t, unused.SetCloser(nil))
+	require.False(t, unused.SetClosers(nil, nil))
 	unused.Close()
 
 	admit("other host", hostB, 1, 0)

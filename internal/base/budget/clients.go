@@ -1,12 +1,12 @@
 package budget
 
 import (
-	"container/list"
 	"context"
 	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // MinTransferRate is the rate in bytes per second below which a connection counts as stalled.
@@ -20,8 +20,12 @@ type ClientLimits struct {
 	// requests never cause the refusal of a watch or a lease renewal.
 	StreamBytes int64
 	// ResponseBytes covers responses and watch events, from the read until they are sent.
-	ResponseBytes   int64
-	ConnectionCount int
+	ResponseBytes int64
+	// ConnectionBytes covers the connections themselves, and the allowances of those
+	// that have a call, while it lasts. With 0, every connection has its allowances.
+	ConnectionBytes int64
+	// ConnectionCount includes SpareCount. Without spare slots, a new connection replaces an idle one at once.
+	ConnectionCount, SpareCount int
 }
 
 // Unlimited is for callers without a connection.
@@ -32,37 +36,31 @@ type Clients struct {
 	limits                                ClientLimits
 	requests, streams, responses, reserve *pool
 	streamedReads                         *pool
-	// refusedCount and evictedCount count connections, and resetCount calls.
-	refusedCount, evictedCount, resetCount atomic.Int64
+	// connectionBytes is the used part of ClientLimits.ConnectionBytes.
+	connectionBytes atomic.Int64
+	// resetCount counts calls, and the others connections.
+	refusedCount, evictedCount, trialCount, resetCount atomic.Int64
 
 	mutex sync.Mutex
-	// connections holds each *Client, oldest first.
-	connections list.List
-	hosts       map[netip.Addr]*hostUsage
+	connectionTable
 }
 
 // hostUsage is what the connections of one host hold.
 type hostUsage struct {
+	address                                                netip.Addr
 	connectionCount                                        int
 	requestBytes, streamBytes, responseBytes, reserveBytes atomic.Int64
 	streamedReadBytes                                      atomic.Int64
 }
 
-func (c *Clients) countConnections(host netip.Addr) int {
-	if usage := c.hosts[host]; usage != nil {
-		return usage.connectionCount
-	}
-	return 0
-}
-
 // NewClients returns empty pools.
 func NewClients(limits ClientLimits) *Clients {
 	c := &Clients{
-		limits: limits, hosts: map[netip.Addr]*hostUsage{},
+		limits: limits, connectionTable: connectionTable{hosts: map[netip.Addr]*hostUsage{}},
 		requests: newPool(limits.RequestBytes), streams: newPool(limits.StreamBytes), responses: newPool(limits.ResponseBytes),
 		reserve: newPool(limits.RequestBytes / reserveDivisor), streamedReads: newPool(limits.ResponseBytes / 2),
 	}
-	c.requests.prefersSmallCharges = true
+	c.requests.prefersSmallCharges, c.unusedTrialTimes = true, map[netip.Addr]time.Time{}
 	return c
 }
 
@@ -81,83 +79,64 @@ type Client struct {
 	writeTurn chan struct{}
 
 	owner *Clients
-	host  netip.Addr
+	host  *hostUsage
 	// callCount counts the open calls.
 	callCount atomic.Int64
 	hasCalled atomic.Bool
+	// hasAllowance is unset while Requests, Streams and Responses are each charged with allowanceBytes, so that they use only their pools.
+	hasAllowance atomic.Bool
+	// isCallTimed is set until the first call of a trial, and hasPromptCall if that followed openedAt closely.
+	isCallTimed, hasPromptCall atomic.Bool
+	openedAt                   atomic.Pointer[time.Time]
 
-	// owner.mutex guards the remaining fields. element is nil after Close or an eviction.
-	element         *list.Element
-	closeConnection func()
+	// owner.mutex guards slot.
+	slot
 }
 
-// Admit returns the Client of a new connection from host, which closeConnection
-// closes without blocking. At the limit it evicts another connection, or returns nil.
-func (c *Clients) Admit(host netip.Addr, closeConnection func()) *Client {
-	c.mutex.Lock()
-	if c.connections.Len() >= c.limits.ConnectionCount {
-		victim := c.selectVictim(host)
-		if victim == nil {
-			c.mutex.Unlock()
-			c.refusedCount.Add(1)
-			return nil
-		}
-		c.remove(victim)
-		c.evictedCount.Add(1)
-		defer victim.closeConnection()
-	}
-	defer c.mutex.Unlock()
-	client := &Client{owner: c, host: host, closeConnection: closeConnection}
+// newClient needs the mutex.
+func (c *Clients) newClient(host netip.Addr) *Client {
 	usage := c.hosts[host]
 	if usage == nil {
-		usage = new(hostUsage)
+		usage = &hostUsage{address: host}
 		c.hosts[host] = usage
 	}
 	usage.connectionCount++
+	c.connectionBytes.Add(idleConnectionBytes)
+	client := &Client{owner: c, host: usage, writeTurn: make(chan struct{}, 1)}
 	client.Requests.initialize(c.requests, &usage.requestBytes)
 	client.Streams.initialize(c.streams, &usage.streamBytes)
 	client.Responses.initialize(c.responses, &usage.responseBytes)
-	client.writeTurn = make(chan struct{}, 1)
 	client.StreamedReads.initialize(c.streamedReads, &usage.streamedReadBytes)
 	client.Responses.part = &client.StreamedReads
 	client.Reserve.initialize(c.reserve, &usage.reserveBytes)
-	client.Reserve.Charge(allowanceBytes) // The connection limit pays for no allowance of this account.
-	client.element = c.connections.PushBack(client)
+	client.Reserve.Charge(allowanceBytes) // ConnectionBytes pays for no allowance of this account.
+	if c.limits.ConnectionBytes > 0 {
+		client.chargeAccounts(allowanceBytes)
+	}
 	return client
 }
 
-// selectVictim prefers the host with the most connections, then a connection
-// that has never made a call, then one without an open call, and then the
-// oldest. One with an open call yields only to a host that has fewer connections.
-func (c *Clients) selectVictim(newHost netip.Addr) (victim *Client) {
-	bestRank, newHostCount := 0, c.countConnections(newHost)
-	for element := c.connections.Front(); element != nil; element = element.Next() {
-		client := element.Value.(*Client)
-		hostCount := c.countConnections(client.host)
-		rank := 3 * hostCount
-		switch {
-		case hostCount < newHostCount:
-			continue
-		case !client.hasCalled.Load():
-			rank += 2
-		case client.callCount.Load() == 0:
-			rank++
-		case hostCount <= newHostCount+1:
-			continue
-		}
-		if rank > bestRank {
-			victim, bestRank = client, rank
-		}
-	}
-	return victim
+func (c *Client) chargeAccounts(byteCount int64) {
+	c.Requests.Charge(byteCount)
+	c.Streams.Charge(byteCount)
+	c.Responses.Charge(byteCount)
 }
 
-func (c *Clients) remove(client *Client) {
-	c.connections.Remove(client.element)
-	client.element = nil
-	usage := c.hosts[client.host]
-	if usage.connectionCount--; usage.connectionCount == 0 {
-		delete(c.hosts, client.host)
+// setAllowance moves the first allowanceBytes of each account between its pool and ConnectionBytes.
+// It also takes an allowance back once further connections need its memory.
+func (c *Client) setAllowance(isNeeded bool) {
+	limitBytes := c.owner.limits.ConnectionBytes
+	if limitBytes == 0 {
+		return
+	}
+	hadAllowance, change := c.hasAllowance.Load(), int64(allowanceBytes)
+	if hadAllowance {
+		change = -change
+	}
+	hasAllowance := isNeeded && c.owner.connectionBytes.Load()+max(allowanceAccountCount*change, 0) <= limitBytes
+	if hasAllowance != hadAllowance && c.hasAllowance.CompareAndSwap(hadAllowance, hasAllowance) {
+		c.owner.connectionBytes.Add(allowanceAccountCount * change)
+		c.chargeAccounts(-change)
 	}
 }
 
@@ -166,7 +145,7 @@ type Statistics struct {
 	RequestBytes, StreamBytes, ResponseBytes int64
 	ConnectionCount                          int
 	// The remaining fields are totals.
-	RefusedConnectionCount, EvictedConnectionCount, ResetCallCount int64
+	RefusedConnectionCount, EvictedConnectionCount, TrialCount, ResetCallCount int64
 }
 
 // GetStatistics returns the current figures.
@@ -175,39 +154,21 @@ func (c *Clients) GetStatistics() Statistics {
 	defer c.mutex.Unlock()
 	return Statistics{
 		RequestBytes: c.requests.usedBytes.Load() + c.reserve.usedBytes.Load(), StreamBytes: c.streams.usedBytes.Load(), ResponseBytes: c.responses.usedBytes.Load(),
-		ConnectionCount:        c.connections.Len(),
+		ConnectionCount: len(c.regular) + len(c.spare), TrialCount: c.trialCount.Load(),
 		RefusedConnectionCount: c.refusedCount.Load(), EvictedConnectionCount: c.evictedCount.Load(), ResetCallCount: c.resetCount.Load(),
 	}
 }
 
-// SetCloser replaces the function that an eviction calls. It reports false if
-// the connection is already evicted, and the caller must then close it.
-func (c *Client) SetCloser(closeConnection func()) (isAdmitted bool) {
-	c.owner.mutex.Lock()
-	defer c.owner.mutex.Unlock()
-	c.closeConnection = closeConnection
-	return c.element != nil
-}
-
-// SetCallCount records the number of open calls, which protect the connection from eviction.
+// SetCallCount records the number of open calls, which protect the connection from eviction and give it its allowances.
 func (c *Client) SetCallCount(callCount int) {
-	c.callCount.Store(int64(callCount))
-	if callCount > 0 && !c.hasCalled.Load() {
-		c.hasCalled.Store(true)
+	if previous := c.callCount.Swap(int64(callCount)); int64(callCount) > previous {
+		c.recordCall()
 	}
+	c.setAllowance(callCount > 0)
 }
 
 // CountReset records that a call was ended to reclaim its memory.
 func (c *Client) CountReset() { c.owner.resetCount.Add(1) }
-
-// Close frees the connection's slot. The accounts stay usable, so that calls can release their memory.
-func (c *Client) Close() {
-	c.owner.mutex.Lock()
-	defer c.owner.mutex.Unlock()
-	if c.element != nil {
-		c.owner.remove(c)
-	}
-}
 
 type clientKey struct{}
 

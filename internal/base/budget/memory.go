@@ -17,8 +17,14 @@ const (
 	maxDefaultCacheBytes = 7 << 30
 	// minWorkingBytes lets the largest request and the largest value through.
 	minWorkingBytes = 128 << 20
-	// connectionBytes is the memory of a TLS connection and the allowances of its accounts.
-	connectionBytes = 64 << 10
+	// idleConnectionBytes is the memory of an idle gRPC connection with TLS, and extraHTTPBytes what HTTP/1.1 adds.
+	idleConnectionBytes = 16 << 10
+	extraHTTPBytes      = 32 << 10
+	// allowanceAccountCount of a connection's accounts have an allowance.
+	allowanceAccountCount = 3
+	activeConnectionBytes = idleConnectionBytes + allowanceAccountCount*allowanceBytes
+	// At the limit on connections, one of minAllowanceDivisor parts of their memory is left for allowances.
+	minAllowanceDivisor = 16
 	// workingBytesPerLease lets leases, at about 300 bytes each, take less than a third of the memory beside the caches.
 	workingBytesPerLease = 1 << 10
 )
@@ -66,6 +72,7 @@ func DivideMemory(totalBytes, cacheBytes int64) Memory {
 	// The parts add up to all of workingBytes. No pool fills, because each client
 	// leaves more free than it holds, and that remainder is the garbage collector's headroom.
 	workingBytes := processBytes - cacheBytes
+	connectionBytes := workingBytes / 4
 	return Memory{
 		TotalBytes: totalBytes, ProcessBytes: processBytes, CacheBytes: cacheBytes,
 		ApplyBytes:       min(workingBytes/8, 1<<30),
@@ -73,7 +80,7 @@ func DivideMemory(totalBytes, cacheBytes int64) Memory {
 		LeaseCount:       workingBytes / workingBytesPerLease,
 		Clients: ClientLimits{
 			RequestBytes: workingBytes / 8, StreamBytes: workingBytes / 8, ResponseBytes: workingBytes / 3,
-			ConnectionCount: int(workingBytes / 4 / connectionBytes),
+			ConnectionBytes: connectionBytes, ConnectionCount: int((connectionBytes - connectionBytes/minAllowanceDivisor) / idleConnectionBytes),
 		},
 	}
 }

@@ -8,8 +8,7 @@ import (
 )
 
 const (
-	// allowanceBytes is what an account may always hold. The connection limit
-	// pays for it, so small calls do not touch the pool's shared counter.
+	// allowanceBytes is what an account may hold however full its pool is. ClientLimits.ConnectionBytes pays for it.
 	allowanceBytes = 16 << 10
 
 	// The accounts of one host may grow while they hold at most hostShareFactor times what is free, so

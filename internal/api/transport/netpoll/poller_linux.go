@@ -14,6 +14,7 @@ import (
 type Poller struct {
 	events           *eventSet
 	getBatchInterval func() time.Duration
+	workers          workerPool
 
 	mutex   sync.Mutex
 	sockets map[int32]*Socket
@@ -32,7 +33,10 @@ func NewPoller(getBatchInterval func() time.Duration) (*Poller, error) {
 }
 
 // Close stops the Poller. Call it after closing every Socket.
-func (p *Poller) Close() { p.events.close() }
+func (p *Poller) Close() {
+	p.events.close()
+	p.workers.close()
+}
 
 // register moves the socket to a new descriptor, because closing conn is the
 // only way to remove it from Go's poller.
@@ -46,8 +50,8 @@ func (p *Poller) register(s *Socket, conn Conn) error {
 	if err := errors.Join(controlErr, err); err != nil {
 		return fmt.Errorf("duplicate the descriptor: %w", err)
 	}
-	s.poller, s.readable, s.writable = p, make(chan struct{}, 1), make(chan struct{}, 1)
-	s.wakeReader()
+	s.poller, s.writable = p, make(chan struct{}, 1)
+	s.claimInput()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err := p.events.add(descriptor); err != nil {

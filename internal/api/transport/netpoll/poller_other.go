@@ -31,8 +31,11 @@ func (*Poller) register(s *Socket, conn Conn) (err error) {
 
 func (s *Socket) unregister(int) { s.conn.Close() }
 
-func (s *Socket) readUntilEnd() {
-	_ = s.waiter.Read(func(uintptr) bool { return !s.readAvailable(true) }) // It fails only after Close.
+func (s *Socket) startReading() {
+	go func() {
+		_ = s.waiter.Read(func(uintptr) bool { return !s.readAvailable(true) }) // It fails only after Close.
+		s.handler.EndInput()
+	}()
 }
 
 func (s *Socket) retryWhenWritable(attempt func() (isDone bool)) error {

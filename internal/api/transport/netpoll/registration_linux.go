@@ -12,12 +12,10 @@ import (
 type registration struct {
 	poller *Poller
 	// inputCount counts the events that no read has followed. Whoever raises it
-	// from 0 holds the claim to read. It stays positive once the input has ended.
+	// from 0 holds the claim to read. It is positive until Start, and once the input has ended.
 	inputCount atomic.Int64
 	hasHangup  atomic.Bool
-	// readable passes the claim to ReadAll, and is closed when the input has ended.
-	readable chan struct{}
-	writable chan struct{}
+	writable   chan struct{}
 }
 
 // recordEvent reports whether the caller has claimed the input.
@@ -33,7 +31,7 @@ func (s *Socket) recordEvent(flags uint32) (isClaimed bool) {
 
 func (s *Socket) claimInput() bool { return s.inputCount.Add(1) == 1 }
 
-func (s *Socket) passClaim() { s.readable <- struct{}{} }
+func (s *Socket) passClaim() { s.poller.workers.startReading(s) }
 
 func (s *Socket) wakeReader() {
 	if s.claimInput() {
@@ -49,17 +47,13 @@ func (s *Socket) wakeWriter() {
 func (s *Socket) handleInput() {
 	for count := s.inputCount.Load(); count > 0; count = s.inputCount.Add(-count) {
 		if !s.readAvailable(s.hasHangup.Load()) {
-			close(s.readable)
+			s.handler.EndInput()
 			return
 		}
 	}
 }
 
-func (s *Socket) readUntilEnd() {
-	for range s.readable {
-		s.handleInput()
-	}
-}
+func (s *Socket) startReading() { s.passClaim() }
 
 func (s *Socket) retryWhenWritable(attempt func() (isDone bool)) error {
 	for !attempt() {

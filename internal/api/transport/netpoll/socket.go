@@ -1,6 +1,6 @@
 // Package netpoll reads and writes many TCP connections, with or without TLS,
-// without blocking. On Linux it can read them in batches, so that a packet wakes
-// no thread. See journal/socket-polling.md for what that gains.
+// without blocking. On Linux an idle one holds no goroutine, and it can read them in
+// batches, so that a packet wakes no thread. See journal/socket-polling.md for what that gains.
 package netpoll
 
 import (
@@ -41,14 +41,26 @@ func (t *TLSTransport) Read(buffer []byte) (int, error) { return t.stream.Read(b
 
 func (t *TLSTransport) Write(data []byte) (int, error) { return t.stream.Write(data) }
 
+// Handler takes the input of a Socket. Its calls do not overlap, but may run on different goroutines.
+type Handler interface {
+	// ConsumeInput must not retain data. A result of false ends the input.
+	ConsumeInput(data []byte) (isOpen bool)
+	// PauseInput follows the last input for now. The Socket holds bufferedBytes for an incomplete TLS record.
+	PauseInput(bufferedBytes int)
+	// EndInput is the last call.
+	EndInput()
+}
+
 // Socket is a connection of a Poller. It allows one writer at a time.
 type Socket struct {
 	raw rawSocket
 	// stream is raw, or TLS over it.
 	stream io.ReadWriter
 	// prefix precedes the input from stream.
-	prefix  []byte
-	consume func(data []byte) (isOpen bool)
+	prefix []byte
+	// buffers is nil without TLS.
+	buffers *tlsBuffers
+	handler Handler
 	registration
 }
 
@@ -60,6 +72,7 @@ func (p *Poller) Add(conn net.Conn) (*Socket, error) {
 	if secured, usesTLS := conn.(*tls.Conn); usesTLS {
 		if transport, ok := secured.NetConn().(*TLSTransport); ok {
 			conn, transport.stream, s.stream, s.prefix = transport.Conn, &s.raw, secured, transport.plaintext
+			s.buffers = findTLSBuffers(secured)
 		}
 	}
 	socket, isSocket := conn.(Conn)
@@ -72,27 +85,33 @@ func (p *Poller) Add(conn net.Conn) (*Socket, error) {
 	return s, nil
 }
 
-// ReadAll passes input to consume until the connection ends or consume reports
-// that. The calls of consume do not overlap, but may run on other goroutines.
-func (s *Socket) ReadAll(consume func(data []byte) (isOpen bool)) {
-	s.consume = consume
-	if len(s.prefix) == 0 || consume(s.prefix) {
-		s.readUntilEnd()
-	}
+// Start passes the input to handler until the connection ends. It is called once, and does not block.
+func (s *Socket) Start(handler Handler) {
+	s.handler = handler
+	s.startReading()
 }
 
 // readAvailable holds a buffer only while there is input. Any error ends the connection.
 func (s *Socket) readAvailable(mayHaveEnded bool) (isOpen bool) {
+	if prefix := s.prefix; len(prefix) > 0 {
+		if s.prefix = nil; !s.handler.ConsumeInput(prefix) {
+			return false
+		}
+	}
 	buffer := readBufferPool.Get().(*[readBufferBytes]byte)
 	defer readBufferPool.Put(buffer)
 	s.raw.mayHaveEnded, s.raw.isDrained = mayHaveEnded, false
 	for {
 		count, err := s.stream.Read(buffer[:])
-		if count > 0 && !s.consume(buffer[:count]) {
+		if count > 0 && !s.handler.ConsumeInput(buffer[:count]) {
 			return false
 		}
+		if errors.Is(err, errWouldBlock) {
+			s.handler.PauseInput(s.buffers.releaseUnused())
+			return true
+		}
 		if err != nil {
-			return errors.Is(err, errWouldBlock)
+			return false
 		}
 	}
 }
@@ -125,5 +144,5 @@ func (s *Socket) Control(use func(descriptor int)) {
 // CloseWrite ends the output. Like Close, it sends no TLS alert.
 func (s *Socket) CloseWrite() error { return s.raw.closeWrite() }
 
-// Close ends ReadAll and Flush. It is called once, and may wait for consume to return.
+// Close ends the input and Flush. It is called once, and may wait for the Handler to return.
 func (s *Socket) Close() { s.unregister(s.raw.takeDescriptor()) }

@@ -123,9 +123,27 @@ func (f *fixture) waitFor(done <-chan struct{}) {
 	}
 }
 
+// funcHandler closes ended at the end of the input.
+type funcHandler struct {
+	consume func([]byte) bool
+	ended   chan struct{}
+}
+
+func (h funcHandler) ConsumeInput(data []byte) bool { return h.consume(data) }
+
+func (funcHandler) PauseInput(int) {}
+
+func (h funcHandler) EndInput() { close(h.ended) }
+
+func readAll(socket *Socket, consume func([]byte) bool) {
+	handler := funcHandler{consume, make(chan struct{})}
+	socket.Start(handler)
+	<-handler.ended
+}
+
 func (p connectionPair) startEcho() <-chan struct{} {
 	return startTask(func() {
-		p.socket.ReadAll(func(data []byte) bool {
+		readAll(p.socket, func(data []byte) bool {
 			needsFlush, err := p.socket.Write(data)
 			return err == nil && (!needsFlush || p.socket.Flush() == nil)
 		})
@@ -186,7 +204,7 @@ func TestEndOfInputThatArrivesWithDataIsNoticed(t *testing.T) {
 			time.Sleep(delay) // The poller then takes both events before the first read.
 			var received []byte
 			f.waitFor(startTask(func() {
-				pair.socket.ReadAll(func(data []byte) bool {
+				readAll(pair.socket, func(data []byte) bool {
 					received = append(received, data...)
 					return true
 				})
@@ -204,7 +222,7 @@ func TestBlockedConsumerDelaysNoOtherSocket(t *testing.T) {
 			pair := f.connect()
 			pairs = append(pairs, pair)
 			consumers.Add(1)
-			go pair.socket.ReadAll(func([]byte) bool {
+			go readAll(pair.socket, func([]byte) bool {
 				consumers.Done()
 				<-f.Context().Done()
 				return false
@@ -233,7 +251,7 @@ func TestFlushSendsTheRestOnceTheClientReads(t *testing.T) {
 	})
 }
 
-func TestCloseAndResetEndReadAllAndFlush(t *testing.T) {
+func TestCloseAndResetEndInputAndFlush(t *testing.T) {
 	runInAllModes(t, func(f *fixture) {
 		for _, end := range []func(connectionPair){
 			func(pair connectionPair) { pair.closeSocket() },
@@ -264,4 +282,16 @@ func TestUnsentOutputIsBounded(t *testing.T) {
 func TestAddRefusesTLSWithoutTransport(t *testing.T) {
 	_, err := newFixture(t, func() time.Duration { return 0 }, false).poller.Add(tls.Server(new(net.TCPConn), nil))
 	assert.ErrorContains(t, err, "*tls.Conn")
+}
+
+func TestIdleTLSConnectionReleasesItsRecordBuffer(t *testing.T) {
+	f := newFixture(t, func() time.Duration { return 0 }, true)
+	pair := f.connect()
+	require.NotNil(t, pair.socket.buffers, "the fields of tls.Conn have changed")
+	ended := pair.startEcho()
+	f.assertEcho(pair, make([]byte, 100_000))
+	f.assertEcho(pair, []byte{1})
+	require.NoError(t, pair.clientTCP.Close())
+	f.waitFor(ended)
+	assert.LessOrEqual(t, pair.socket.buffers.records.Cap(), maxIdleBufferBytes)
 }

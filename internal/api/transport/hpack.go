@@ -1,0 +1,155 @@
+package transport
+
+import (
+	"encoding/binary"
+
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	headerTableBytes = 4096
+	// entryOverheadBytes and staticEntryCount are those of RFC 7541.
+	entryOverheadBytes = 32
+	staticEntryCount   = 61
+	// maxHeaderInteger exceeds every valid index, length and size.
+	maxHeaderInteger = 1 << 24
+)
+
+var staticTable = func() []hpack.HeaderField {
+	var block []byte
+	for index := range byte(staticEntryCount) {
+		block = append(block, 0x80|(index+1))
+	}
+	fields, _ := hpack.NewDecoder(0, nil).DecodeFull(block) // Each index is valid.
+	return fields
+}()
+
+type tableEntry struct{ name, value string }
+
+func (e tableEntry) getSize() int { return len(e.name) + len(e.value) + entryOverheadBytes }
+
+// headerTable is the dynamic table of an HPACK decoder. That of hpack.Decoder also has an encoder's
+// two maps, which triple its memory once a client's values of grpc-timeout have filled it.
+type headerTable struct {
+	// ring holds count entries from oldestIndex on. Its length is 0 or a power of two.
+	ring                []tableEntry
+	oldestIndex, count  int
+	usedBytes, maxBytes int
+}
+
+// decodeBlock passes the fields of a whole header block to emit, and reports whether it was valid. It does not retain block.
+func (t *headerTable) decodeBlock(block []byte, emit func(hpack.HeaderField)) (isValid bool) {
+	input, hasField := blockReader{rest: block}, false
+	for len(input.rest) > 0 && !input.hasFailed {
+		var entry tableEntry
+		switch first := input.rest[0]; {
+		case first&0x80 != 0:
+			entry = t.findEntry(&input, input.readInteger(7))
+		case first&0x40 != 0:
+			entry = t.readLiteral(&input, 6)
+			t.addEntry(entry)
+		case first&0x20 != 0:
+			if t.maxBytes = input.readInteger(5); hasField || t.maxBytes > headerTableBytes {
+				return false
+			}
+			t.evictEntries(t.maxBytes)
+			continue
+		default:
+			entry = t.readLiteral(&input, 4)
+		}
+		if hasField = true; !input.hasFailed {
+			emit(hpack.HeaderField{Name: entry.name, Value: entry.value})
+		}
+	}
+	return !input.hasFailed
+}
+
+func (t *headerTable) readLiteral(input *blockReader, prefixBits int) (entry tableEntry) {
+	if index := input.readInteger(prefixBits); index > 0 {
+		entry.name = t.findEntry(input, index).name
+	} else {
+		entry.name = input.readString()
+	}
+	entry.value = input.readString()
+	return entry
+}
+
+func (t *headerTable) findEntry(input *blockReader, index int) tableEntry {
+	switch {
+	case index == 0 || index > staticEntryCount+t.count:
+		input.hasFailed = true
+		return tableEntry{}
+	case index <= staticEntryCount:
+		return tableEntry{staticTable[index-1].Name, staticTable[index-1].Value}
+	}
+	return *t.getEntry(t.count - (index - staticEntryCount))
+}
+
+// getEntry counts from the oldest entry.
+func (t *headerTable) getEntry(offset int) *tableEntry {
+	return &t.ring[(t.oldestIndex+offset)&(len(t.ring)-1)]
+}
+
+func (t *headerTable) addEntry(entry tableEntry) {
+	if t.evictEntries(t.maxBytes - entry.getSize()); entry.getSize() > t.maxBytes {
+		return
+	}
+	if t.count == len(t.ring) {
+		grown := make([]tableEntry, max(2*t.count, 8))
+		for offset := range t.count {
+			grown[offset] = *t.getEntry(offset)
+		}
+		t.ring, t.oldestIndex = grown, 0
+	}
+	*t.getEntry(t.count) = entry
+	t.count, t.usedBytes = t.count+1, t.usedBytes+entry.getSize()
+}
+
+func (t *headerTable) evictEntries(maxBytes int) {
+	for t.count > 0 && t.usedBytes > maxBytes {
+		oldest := t.getEntry(0)
+		t.usedBytes -= oldest.getSize()
+		*oldest, t.oldestIndex, t.count = tableEntry{}, (t.oldestIndex+1)&(len(t.ring)-1), t.count-1
+	}
+}
+
+// blockReader returns zero values for invalid input, and sets hasFailed.
+type blockReader struct {
+	rest      []byte
+	hasFailed bool
+}
+
+func (r *blockReader) readInteger(prefixBits int) int {
+	if len(r.rest) == 0 {
+		r.hasFailed = true
+		return 0
+	}
+	prefixLimit := 1<<prefixBits - 1
+	value := int(r.rest[0]) & prefixLimit
+	if r.rest = r.rest[1:]; value < prefixLimit {
+		return value
+	}
+	remainder, length := binary.Uvarint(r.rest)
+	if length <= 0 || remainder > maxHeaderInteger {
+		r.hasFailed = true
+		return 0
+	}
+	r.rest = r.rest[length:]
+	return value + int(remainder)
+}
+
+func (r *blockReader) readString() string {
+	usesHuffman := len(r.rest) > 0 && r.rest[0]&0x80 != 0
+	length := r.readInteger(7)
+	if length > len(r.rest) {
+		r.hasFailed = true
+		return ""
+	}
+	encoded := r.rest[:length]
+	if r.rest = r.rest[length:]; !usesHuffman {
+		return string(encoded)
+	}
+	text, err := hpack.HuffmanDecodeToString(encoded)
+	r.hasFailed = r.hasFailed || err != nil
+	return text
+}
