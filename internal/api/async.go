@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -68,9 +69,9 @@ func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, isRead bool
 			return
 		}
 		request := new(Request)
-		err := s.checkLeader(transport)
+		err := convertDepthError(transport.Decode(request))
 		if err == nil {
-			err = convertDepthError(transport.Decode(request))
+			err = cmp.Or(s.isolation.checkCall(transport, request), s.checkLeader(transport))
 		}
 		if err == nil {
 			call.request = request

@@ -53,6 +53,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		default:
 			handler = r.limitRate(r.wrapShortCall(handler, admission.StoreSlots))
 		}
+		handler = r.isolation.wrapUnary("/"+description.ServiceName+"/"+method.MethodName, handler)
 		wrapped.Methods[index].Handler = r.measureUnary(handler, r.listener.metrics.resolveUnary(description.ServiceName, method.MethodName))
 	}
 	for index, stream := range wrapped.Streams {
@@ -63,7 +64,7 @@ func (r registrar) RegisterService(description *grpc.ServiceDesc, service any) {
 		case pb.Lease_LeaseKeepAlive_FullMethodName:
 			run = r.runKeepAliveCall
 		case pb.Watch_Watch_FullMethodName:
-			handler = r.guardWatch(handler)
+			handler, run = r.guardWatch(handler), r.runWatchCall
 		}
 		wrapped.Streams[index].Handler = wrapStream(r.recordStream(handler), run, r.listener.metrics.resolveStream(description.ServiceName, stream))
 	}

@@ -102,7 +102,7 @@ func (g *guardedStream) GetRotationRevision() int64 {
 func (g *guardedStream) MayResume(cause error, key, rangeEnd []byte) bool {
 	identity := g.identity
 	identity.Conditions.TokenKeyID = 0
-	return (errors.Is(cause, errAccessReduced) || errors.Is(cause, adminpb.ErrTokenKeyReplaced)) &&
+	return (errors.Is(cause, errAccessReduced) || errors.Is(cause, adminpb.ErrTokenKeyReplaced) || errors.Is(cause, errIsolated)) &&
 		g.server.state.Auth().CheckRead(identity, key, rangeEnd) == nil
 }
 

@@ -103,11 +103,12 @@ type Server struct {
 	peers    Peers
 	renewals *renewalQueue
 
-	grpc    *transport.Server
-	gateway *gateway.Gateway
-	health  *health.Server
-	tokens  *tokenCache
-	waiting waitingCalls
+	grpc      *transport.Server
+	gateway   *gateway.Gateway
+	health    *health.Server
+	tokens    *tokenCache
+	waiting   waitingCalls
+	isolation isolation
 
 	usage   *usage.Recorder
 	queries *memberQueries
@@ -179,6 +180,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.tasks.Go(func() { s.runUsageWindows(s.drainCtx) })
 	s.tasks.Go(func() { s.runMemberQueries(s.drainCtx) })
 	s.startUserRates()
+	s.startIsolationMonitor()
 	s.admissionTask.Go(func() { s.admission.Run(s.abortCtx) })
 	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
 		s.drain()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"time"
 
 	"google.golang.org/grpc"
@@ -36,9 +37,38 @@ func (s *Server) CountSheddableConnections() (count int) {
 // connect again for their next call. Their calls and streams go on, and each connection closes after its last one.
 func (s *Server) ShedConnections(maxCount int, openedBefore time.Time) {
 	s.visitConnections(func(c *connection) {
-		if maxCount > 0 && c.canShed() && c.shedding.openedAt.Before(openedBefore) {
+		if maxCount > 0 && c.shedIfOpenedBefore(openedBefore) {
 			maxCount--
-			c.startDrain()
 		}
 	})
+}
+
+// IsExemptFromShedding is also true unless ctx belongs to a gRPC call.
+func IsExemptFromShedding(ctx context.Context) bool {
+	call, found := ctx.Value(callKey{}).(*Call)
+	if !found {
+		return true
+	}
+	call.conn.mutex.Lock()
+	defer call.conn.mutex.Unlock()
+	return call.conn.shedding.isExempt
+}
+
+// ShedConnection is ShedConnections for the connection of ctx's call, and reports whether it was selected.
+func ShedConnection(ctx context.Context, openedBefore time.Time) bool {
+	call, found := ctx.Value(callKey{}).(*Call)
+	if !found {
+		return false
+	}
+	call.conn.mutex.Lock()
+	defer call.conn.unlockAndScheduleFlush()
+	return call.conn.shedIfOpenedBefore(openedBefore)
+}
+
+func (c *connection) shedIfOpenedBefore(openedBefore time.Time) bool {
+	isSelected := c.canShed() && c.shedding.openedAt.Before(openedBefore)
+	if isSelected {
+		c.startDrain()
+	}
+	return isSelected
 }
