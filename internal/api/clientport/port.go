@@ -30,6 +30,10 @@ const (
 	prefaceStart = "PRI"
 )
 
+// tcpKeepAlive sends several probes within the transport's timeout for acknowledgements. With Go's
+// interval of 15 s one lost probe ends a connection, and the kernel sends those of many connections in bursts.
+var tcpKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: time.Second, Count: 120}
+
 var errNoSlot = errors.New("the limit on connections is reached")
 
 // Router sends each accepted connection to the HTTP queue or the gRPC queue.
@@ -82,7 +86,7 @@ func (r *Router) HoldGRPCConnections(timeout time.Duration) {
 
 // Listen opens a port, with TLS unless certificates is nil.
 func (r *Router) Listen(address string, certificates *Certificates) (*net.TCPAddr, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := (&net.ListenConfig{KeepAliveConfig: tcpKeepAlive}).Listen(r.ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
