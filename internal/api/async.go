@@ -77,7 +77,9 @@ func newAsyncHandler[Request any](s *Server, metrics *methodMetrics, isRead bool
 			call.request = request
 			err = start(call, request)
 		}
-		if err != nil {
+		if err == errRefusalDelayed { //nolint:errorlint // It is never wrapped.
+			call.finishBlocking(delayRefusal)
+		} else if err != nil {
 			call.finish(nil, err)
 		}
 	}

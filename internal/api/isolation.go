@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"strings"
 	"sync"
@@ -36,6 +37,8 @@ const (
 	callRetryWindow  = 250 * time.Millisecond
 	watchRetryWindow = 2 * time.Second
 	refusalTableSize = 1 << 16
+	// refusalDelay replaces the wait for the store for a call without a deadline, whose attempts look like a series of equal calls.
+	refusalDelay = time.Second
 
 	// In each monitorInterval, up to maxReconnectCount refused clients whose connections are minReconnectAge old connect again.
 	maxReconnectCount = 25
@@ -44,6 +47,9 @@ const (
 
 // errIsolated has the text after which clientv3 sends even a write to its next endpoint. So only a call that has had no effect may get it.
 var errIsolated = status.Error(codes.Unavailable, "there is no connection available")
+
+// errRefusalDelayed asks the caller of checkCall for delayRefusal.
+var errRefusalDelayed = errors.New("the refusal is delayed")
 
 // isolation sends the calls of stock clients to other members while this one has lost both the store and most of
 // its peers. It refuses single calls instead of closing connections, so that stale reads go on. See journal/isolated-members.md.
@@ -105,7 +111,7 @@ func (i *isolation) renewWatchContext() context.CancelFunc {
 	return cancel
 }
 
-// checkCall returns errIsolated for a call that should go to another member. It precedes every effect of that call.
+// checkCall returns errIsolated or errRefusalDelayed for a call that should go to another member. It precedes every effect of that call.
 // request is nil for a method that always needs the store.
 func (i *isolation) checkCall(ctx context.Context, request any) error {
 	if i.refusals.Load() == nil {
@@ -121,14 +127,26 @@ func (i *isolation) checkCall(ctx context.Context, request any) error {
 			return nil
 		}
 	}
-	return i.refuseUnlessRepeated(ctx, request, callRetryWindow)
+	isRepeated, err := i.refuseUnlessRepeated(ctx, request, callRetryWindow)
+	if _, hasDeadline := ctx.Deadline(); isRepeated && !hasDeadline && !requiresLeader(ctx) {
+		return errRefusalDelayed
+	}
+	return err
 }
 
-func (i *isolation) refuseUnlessRepeated(ctx context.Context, request any, window time.Duration) error {
+func delayRefusal(ctx context.Context) (response, error) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(refusalDelay):
+	}
+	return nil, errIsolated
+}
+
+func (i *isolation) refuseUnlessRepeated(ctx context.Context, request any, window time.Duration) (isRepeated bool, err error) {
 	// Package client selects members itself, and an earlier attempt under a request ID may have had an effect.
 	refusals := i.refusals.Load()
 	if refusals == nil || transport.IsExemptFromShedding(ctx) || getMetadata(ctx, requestIDKey) != "" {
-		return nil
+		return false, nil
 	}
 	key := callKey{client: budget.GetClient(ctx), window: window}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -139,13 +157,13 @@ func (i *isolation) refuseUnlessRepeated(ctx context.Context, request any, windo
 		key.requestHash = maphash.Bytes(refusals.seed, encoded)
 	}
 	if !refusals.addRefusal(time.Now(), key) {
-		return nil
+		return true, nil
 	}
 	// A load balancer then selects another member.
 	if i.reconnectCount.Load() < maxReconnectCount && transport.ShedConnection(ctx, time.Now().Add(-minReconnectAge)) {
 		i.reconnectCount.Add(1)
 	}
-	return errIsolated
+	return false, errIsolated
 }
 
 // wrapUnary applies checkCall to the methods outside the KV service that always need the store.
@@ -158,7 +176,9 @@ func (i *isolation) wrapUnary(path string, handler grpc.MethodHandler) grpc.Meth
 		}
 	}
 	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		if err := i.checkCall(ctx, nil); err != nil {
+		if err := i.checkCall(ctx, nil); errors.Is(err, errRefusalDelayed) {
+			return delayRefusal(ctx)
+		} else if err != nil {
 			return nil, err
 		}
 		return handler(service, ctx, decode, nil)
@@ -171,7 +191,7 @@ func (s *Server) runWatchCall(parent context.Context, run func(context.Context) 
 		return s.runLongCall(parent, run)
 	}
 	watchCtx := *s.isolation.watchCtx.Load()
-	if err := s.isolation.refuseUnlessRepeated(parent, nil, watchRetryWindow); err != nil {
+	if _, err := s.isolation.refuseUnlessRepeated(parent, nil, watchRetryWindow); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(parent)

@@ -18,7 +18,7 @@ const isolationMessage = "has lost the store and most of its peers"
 
 func TestStockClientsLeaveAnIsolatedMember(t *testing.T) {
 	t.Parallel()
-	const clientCount, writeCount = 12, 6
+	const clientCount, writeCount = 4, 12
 	cluster := testcluster.Start(t, testcluster.Options{ProxyPeerLinks: true})
 	isolated, ctx := cluster.Members[0], t.Context()
 	local := isolated.NewClient()
