@@ -51,7 +51,7 @@ func (p *protocol) prefersFingerprints() bool {
 func (p *protocol) handleObjectPrefix(s *slot, prefix []byte) {
 	if s.isUnidentified() {
 		s.hasObjectPrefix, s.objectPrefix = true, prefix
-		s.isOccupied, s.fetchAt = true, p.now+announcementDelay+p.flow.getMargin()
+		s.isOccupied, s.fetchAt, s.awaitsMessages = true, p.now+announcementDelay, s.isOpen || !p.hasForeignClaimants()
 		p.matchFingerprint(s)
 	}
 }

@@ -118,9 +118,9 @@ func (p *protocol) claim(s *slot) {
 	if p.namesPredecessors {
 		entry.Predecessor = p.checker.GetPredecessor()
 	}
-	byteCount := 0
+	byteCount, maxBytes := 0, p.computeMaxClaimBytes()
 	for _, batch := range p.pool.batches {
-		if byteCount < targetEntryBytes && (batch.target == s.position && batch.isPending(p.now) || p.needsReproposal(batch)) {
+		if byteCount < maxBytes && (batch.target == s.position && batch.isPending(p.now) || p.needsReproposal(batch)) {
 			entry.Batches = append(entry.Batches, batch.Batch)
 			byteCount += len(batch.Payload)
 		}

@@ -12,7 +12,7 @@ import (
 // executeEffects carries out the effects of one step without blocking.
 func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effects effects, peersByID map[uint64]*peerState) {
 	for _, request := range effects.claims {
-		ctx, cancel := l.startTransfer(ctx, request.entry.Position, len(*request.object))
+		ctx, cancel := l.startClaim(ctx, request)
 		group.Go(func() error { defer cancel(); l.sendClaim(ctx, request); return nil })
 	}
 	for _, check := range effects.checks.IdentityChecks {
@@ -36,7 +36,7 @@ func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effect
 		l.hasDelivery.Notify()
 	}
 	for _, request := range effects.fetches {
-		ctx, cancel := l.startTransfer(ctx, request.Position, request.expectedBytes)
+		ctx, cancel := l.startFetch(ctx, request)
 		group.Go(func() error { defer cancel(); l.sendFetch(ctx, request); return nil })
 	}
 	for _, request := range effects.checks.Confirmations {

@@ -35,8 +35,6 @@ type fetchRequest struct {
 	isPrefixOnly bool
 	// isUncounted means that the fetches of the slot omit the request.
 	isUncounted bool
-	// expectedBytes is the probable size of the response.
-	expectedBytes int
 }
 
 // fetchResult is the response to a GET.
@@ -105,6 +103,9 @@ func (p *protocol) computeFetchTime(s *slot) time.Duration {
 	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.tailReader.meanEntryBytes)) + p.flow.getMargin()
 	switch {
 	case s.isOccupied && s.fetches.lastSentAt < s.fetchAt, s.isOccupied && s.fetches.count == 0:
+		if s.awaitsMessages && p.tree.countGroupMembers() > 1 {
+			return s.fetchAt + p.flow.getMargin()
+		}
 		return s.fetchAt
 	case s.isOccupied:
 		// Parallel downloads share the link, so only the one that blocks the prefix is hedged early.
@@ -186,8 +187,8 @@ func (p *protocol) fetch(s *slot, isPrefixOnly bool) {
 func (p *protocol) sendFetch(s *slot, request fetchRequest) {
 	request.Fetch = p.checker.BeginFetch(s.position, s.isOccupied || s.position <= p.occupiedThrough)
 	request.isBeyondFrontier = s.position > p.frontier
-	if !request.isPrefixOnly {
-		request.expectedBytes = max(s.claimedBytes, int(p.growth.meanEntryBytes))
+	if request.isPrefixOnly = request.isPrefixOnly || !request.IsExpected && !p.mayDownloadSpeculatively(s); !request.isPrefixOnly {
+		s.downloads = append(s.downloads, request.SentAt)
 	}
 	p.health.observeRequest(p.now)
 	p.counters.FetchCount++
@@ -196,6 +197,9 @@ func (p *protocol) sendFetch(s *slot, request fetchRequest) {
 
 func (p *protocol) handleFetchResult(result fetchResult) {
 	p.health.observeResponse(&p.health.getLatency, result.latency, result.err, p.now)
+	if s := p.slots[result.Position]; s != nil && !result.isPrefixOnly {
+		s.downloads.remove(result.SentAt)
+	}
 	if result.err == nil && !result.isPrefixOnly && result.decodeError == nil {
 		p.checker.CompareResponse(result.Position, result.entry.Checksum, "returned an entry")
 	}

@@ -1,6 +1,7 @@
 package log
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	// maxUploadTime and minUploadBytes bound redundant claims. See hasRoomForRedundantClaim.
 	maxUploadTime  = 500 * time.Millisecond
 	minUploadBytes = 128 << 10
+	// maxContendedBatchBytes lets computeMaxClaimBytes divide a window, because a batch cannot be divided once it is cut.
+	maxContendedBatchBytes = 64 << 10
 	// minBypassBytes of PriorityLimited may be in flight beside the smallest window.
 	minBypassBytes = 4 << 10
 )
@@ -49,10 +52,12 @@ type flowControl struct {
 	// shared is the delay that limits the whole group, and own is at least that. It includes this member's links.
 	shared, own flow.Level
 	sampledAt   time.Duration
+	// Until downloadsLimitedUntil, only a GET of an occupied position asks for the whole object.
+	downloadsLimitedUntil time.Duration
 }
 
 // update measures the links, and tells the peers.
-func (f *flowControl) update(uploadDelay time.Duration) {
+func (f *flowControl) update(storeDelay time.Duration) {
 	f.sampledAt = f.now
 	for _, peer := range f.group.peers {
 		peer.flow.isFull = peer.flow.IsFull(f.shared.GetDelay())
@@ -72,7 +77,7 @@ func (f *flowControl) update(uploadDelay time.Duration) {
 	if parent := f.tree.upstream.parent; parent != nil {
 		sharedDelay, report.memberDelay = parent.flow.getReport(f.now).memberDelay, f.measureSharedDelay([]*peerState{parent})
 	} else {
-		report.memberDelay = max(f.measureSharedDelay(f.group.members[1:]), uploadDelay)
+		report.memberDelay = max(f.measureSharedDelay(f.group.members[1:]), storeDelay)
 		sharedDelay = f.combineCoreReports(report)
 		f.sendReports(f.group.members[1:], report)
 	}
@@ -86,6 +91,7 @@ func (f *flowControl) update(uploadDelay time.Duration) {
 func (f *flowControl) measureSharedDelay(peers []*peerState) time.Duration {
 	delays := make([]time.Duration, 0, 16)
 	for _, peer := range peers {
+		peer = cmp.Or(peer.link.via, peer)
 		delays = append(delays, max(peer.flow.GetQueueDelay(f.now), peer.flow.getReport(f.now).linkDelay))
 	}
 	return flow.ComputeSharedDelay(delays)
@@ -154,8 +160,12 @@ func (p *protocol) measureFlight() (f flight) {
 func (p *protocol) computeIntakeLimits() intakeLimits {
 	// A window holds several batches, so that it drains and fills evenly.
 	halfWindow := p.flow.window.GetSize() / 2
+	batchBytes := min(halfWindow, targetBatchBytes)
+	if p.hasForeignClaimants() {
+		batchBytes = min(batchBytes, maxContendedBatchBytes)
+	}
 	return intakeLimits{
-		batchBytes: min(halfWindow, targetBatchBytes), isBulkHeld: p.flow.own.IsCongested() || p.computeSendableBytes() <= 0,
+		batchBytes: batchBytes, positionBytes: min(2*halfWindow, targetBatchBytes), isBulkHeld: p.flow.own.IsCongested() || p.computeSendableBytes() <= 0,
 		bypassBytes: max(halfWindow, minBypassBytes) - p.measureFlight().urgentBytes,
 	}
 }
@@ -165,19 +175,32 @@ func (p *protocol) updateFlowControl() {
 	if p.now-p.flow.sampledAt < flow.SampleInterval {
 		return
 	}
-	uploadDelay := p.flow.store.GetQueueDelay(p.health.roundTrip.mean, p.now)
-	if byteCount, startedAt := p.measureUploads(); byteCount >= flow.BulkBytes {
-		uploadDelay = max(uploadDelay, p.flow.store.GetOverdueTime(startedAt+2*p.health.putLatency.getHedgeDelay()))
-	}
+	uploadDelay := p.measureUploadDelay()
 	sent := p.measureFlight()
 	if p.flow.window.IsStalled(sent.age) {
 		p.flow.window.ObserveStall(sent.windowBytes, p.now)
 	}
-	p.flow.update(uploadDelay)
+	p.flow.update(max(uploadDelay, p.measureDownloadDelay()))
 	p.flow.window.Adjust(flow.Sample{
-		QueueDelay: p.flow.own.GetDelay(), IsCongested: p.flow.own.IsCongested(), InFlightBytes: sent.windowBytes,
-		MemberCount: p.budget.peerCount + 1, LogBytesPerSecond: p.growth.bytesPerSecond,
+		Links: &p.flow.own, InFlightBytes: sent.windowBytes, MemberCount: p.budget.peerCount + 1, LogBytesPerSecond: p.growth.bytesPerSecond,
 	}, p.now)
+}
+
+// measureUploadDelay returns the queue delay of the link to the store.
+func (p *protocol) measureUploadDelay() time.Duration {
+	dueAt := distantFuture
+	if byteCount, startedAt := p.measureUploads(); byteCount >= flow.BulkBytes {
+		dueAt = startedAt + 2*p.health.putLatency.getHedgeDelay()
+	}
+	if p.hasForeignClaimants() {
+		// They fill the position of a slow upload before it is overdue, so the batch is uploaded again and again.
+		for _, batch := range p.pool.ownBatches {
+			if len(batch.Payload) >= flow.BulkBytes && batch.claimCount >= maxSpeculativeClaims/2 && batch.isPending(p.now) {
+				dueAt = min(dueAt, max(batch.createdAt, p.health.resumedAt)+flow.MaxDelay+p.health.putLatency.p5)
+			}
+		}
+	}
+	return max(p.flow.store.GetQueueDelay(p.health.roundTrip.mean, p.now), p.flow.store.GetOverdueTime(dueAt))
 }
 
 // measureUploads returns the size of this member's unanswered claims of vacant positions, and when the first of them started.
@@ -221,6 +244,21 @@ func (p *protocol) releaseWindow(s *slot) {
 	}
 }
 
+// computeMaxClaimBytes returns the size beyond which a claim takes no further batch. Foreign claimants
+// do not wait for a slow upload, so on congested links the size halves with each claim that has not committed a batch.
+func (p *protocol) computeMaxClaimBytes() int {
+	if !p.flow.own.IsCongested() || !p.hasForeignClaimants() {
+		return targetEntryBytes
+	}
+	claimCount := 0
+	for _, batch := range p.pool.ownBatches {
+		if batch.isPending(p.now) {
+			claimCount = max(claimCount, batch.claimCount)
+		}
+	}
+	return max(min(p.flow.window.GetSize()*p.tree.countGroupMembers(), targetEntryBytes)>>claimCount, flow.BulkBytes)
+}
+
 // isPrefixStalled reports whether bulk data waits for an overdue position. Further positions could
 // not commit before that one, and their claims would carry the same batches again.
 func (p *protocol) isPrefixStalled() bool {
@@ -230,10 +268,17 @@ func (p *protocol) isPrefixStalled() bool {
 
 // hasRoomForRedundantClaim reports whether this member may upload s although another claim of it is known. Its
 // uploads in flight must stay within what the log has recently committed in maxUploadTime, and on congested links it must have none.
-// Only the position that blocks the committed prefix is exempt, so that lost requests cannot stop the log.
+// Only a repeated claim of the position that blocks the committed prefix is exempt, so that lost requests cannot stop the log.
 func (p *protocol) hasRoomForRedundantClaim(s *slot) bool {
 	if s.position <= p.occupiedThrough+1 {
-		return true
+		// The copies share one link, so each delays the others.
+		delay := p.health.putLatency.p5
+		if p.flow.own.IsCongested() && s.uploadBytes >= flow.BulkBytes {
+			delay = flow.MaxDelay / 2 << min(s.claims.inFlightCount, 4)
+		}
+		if s.claims.inFlightCount == 0 || p.isDue(s.claims.lastSentAt+delay) {
+			return true
+		}
 	}
 	byteCount, _ := p.measureUploads()
 	if p.flow.own.IsCongested() {

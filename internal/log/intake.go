@@ -52,8 +52,8 @@ type openBatch struct {
 
 // intakeLimits is what flow control allows as of the last step.
 type intakeLimits struct {
-	// batchBytes, unless zero, is the size at which a bulk batch closes.
-	batchBytes int
+	// A bulk batch closes at batchBytes, and one position can take positionBytes of them. Zero selects targetBatchBytes.
+	batchBytes, positionBytes int
 	// isBulkHeld means that bulk records wait for the window or the links.
 	isBulkHeld bool
 	// bypassBytes is the size up to which the urgent queue takes records of PriorityLimited.
@@ -80,7 +80,7 @@ func (in *intake) addRecord(record []byte, priority Priority, now time.Duration)
 	}
 	in.mutex.Lock()
 	defer in.mutex.Unlock()
-	queue, batchBytes := &in.bulk, in.getBatchBytes()
+	queue, batchBytes := &in.bulk, cmp.Or(in.batchBytes, targetBatchBytes)
 	// Without a backlog all records share one batch, which keeps their order and costs less.
 	hasBacklog := in.isBulkHeld || len(queue.batches) > 1 || len(queue.batches) == 1 && in.isClosed(queue.batches[0], batchBytes, now)
 	isUrgent := hasBacklog && (priority == PriorityUrgent || priority == PriorityLimited && in.urgent.byteCount < in.bypassBytes)
@@ -102,9 +102,6 @@ func (in *intake) addRecord(record []byte, priority Priority, now time.Duration)
 	queue.byteCount += len(record)
 	return Ticket{Sequence: batch.sequence, Index: len(batch.records) - 1}, isFirst, nil
 }
-
-// getBatchBytes requires in.mutex.
-func (in *intake) getBatchBytes() int { return cmp.Or(in.batchBytes, targetBatchBytes) }
 
 // isClosed requires in.mutex. It also closes an old batch, because its records share one
 // deadline, and an overtaken one, because the Coverage of a sequence includes all lower ones.

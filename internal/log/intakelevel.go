@@ -1,9 +1,11 @@
 package log
 
+import "cmp"
+
 // GetIntakeLevel returns the size of the records that wait for a position, and how much of that one position can take.
 // The latter follows what the links deliver.
 func (l *Log) GetIntakeLevel() (waitingBytes, batchBytes int64) {
 	l.intake.mutex.Lock()
 	defer l.intake.mutex.Unlock()
-	return int64(l.intake.bulk.byteCount), int64(min(2*l.intake.getBatchBytes(), targetBatchBytes))
+	return int64(l.intake.bulk.byteCount), int64(cmp.Or(l.intake.positionBytes, targetBatchBytes))
 }

@@ -112,7 +112,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		stepContext: &p.stepContext, host: p, window: &p.window, checker: p.checker, group: p.group, pool: &p.pool, relay: &p.relay, reads: &p.barriers,
 		fixedFanOut: tuning.FanOut,
 	}
-	p.flow = flowControl{stepContext: &p.stepContext, group: p.group, tree: &p.tree, health: &p.health, sampledAt: distantPast}
+	p.flow = flowControl{stepContext: &p.stepContext, group: p.group, tree: &p.tree, health: &p.health, sampledAt: distantPast, downloadsLimitedUntil: distantPast}
 	p.updatePlan()
 	return p
 }
@@ -154,10 +154,10 @@ func (p *protocol) step() effects {
 }
 
 // markOccupied records that s holds an object, to be fetched after fetchDelay
-// unless its entry becomes known.
+// unless its entry becomes known. A nonzero fetchDelay waits for messages, so the queues extend it.
 func (p *protocol) markOccupied(s *slot, fetchDelay time.Duration) {
 	if !s.isOccupied || p.now+fetchDelay < s.fetchAt {
-		s.isOccupied, s.fetchAt = true, p.now+fetchDelay
+		s.isOccupied, s.fetchAt, s.awaitsMessages = true, p.now+fetchDelay, fetchDelay > 0
 	}
 }
 

@@ -185,7 +185,7 @@ func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 // position that a peer has committed.
 func (p *protocol) getAnnouncementDelay(s *slot) time.Duration {
 	if s.isOpen {
-		return announcementDelay + p.flow.getMargin()
+		return announcementDelay
 	}
 	return 0
 }
@@ -263,7 +263,7 @@ func (p *protocol) handleAnnouncement(m announcement) {
 	if s := p.getSlot(m.position); s != nil && s.entry == nil {
 		s.announcement = &m
 		p.frontier = max(p.frontier, m.position)
-		p.markOccupied(s, announcementDelay+p.flow.getMargin())
+		p.markOccupied(s, announcementDelay)
 		p.assembleEntry(s)
 	}
 }

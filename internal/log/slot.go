@@ -38,8 +38,9 @@ type slot struct {
 	isConfirming bool
 	// heldBytes is the total size of the entries that were downloaded with isConfirming set.
 	heldBytes int
-	// fetchAt is when the entry of an occupied position should first be fetched.
-	fetchAt time.Duration
+	// fetchAt is when the entry of an occupied position should first be fetched. If awaitsMessages, the margin for the queues is added.
+	fetchAt        time.Duration
+	awaitsMessages bool
 
 	// isOpen means that the group is racing for the position, since openedAt.
 	isOpen          bool
@@ -75,6 +76,7 @@ type slot struct {
 	passedAt time.Duration
 
 	claims, fetches attempts
+	downloads       downloads
 	// pollCount counts the GETs of pollForeignPositions, which fetches omits.
 	pollCount int
 	// vacantAt is the send time of the last GET that returned 404, if wasVacant.

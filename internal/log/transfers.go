@@ -3,36 +3,59 @@ package log
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nilvane/tailrace/internal/log/flow"
 )
 
-// transfer is a request with a whole entry, which may be cancelled once its position is decided.
+// transfer is a request with a whole entry, which may be cancelled once it is of no use.
 type transfer struct {
 	position uint64
-	ctx      context.Context
-	cancel   context.CancelFunc
+	// downloadSentAt is distantPast for a PUT.
+	downloadSentAt time.Duration
+	ctx            context.Context
+	cancel         context.CancelFunc
 }
 
-// startTransfer returns the context of a request that is expected to move byteCount bytes. The request must call cancel when it ends.
-func (l *Log) startTransfer(ctx context.Context, position uint64, byteCount int) (_ context.Context, cancel context.CancelFunc) {
+// startClaim returns the context of request, which must call cancel when it ends.
+func (l *Log) startClaim(ctx context.Context, request claimRequest) (_ context.Context, cancel context.CancelFunc) {
 	ctx, cancel = l.config.Scheduler.WithTimeout(ctx, requestTimeout)
-	if byteCount >= flow.BulkBytes {
-		l.transfers = append(l.transfers, transfer{position, ctx, cancel})
+	if len(*request.object) >= flow.BulkBytes {
+		l.transfers = append(l.transfers, transfer{request.entry.Position, distantPast, ctx, cancel})
 	}
 	return ctx, cancel
 }
 
-// cancelObsoleteTransfers frees congested links of the requests for decided positions. On other links they finish, because a
-// cancellation closes the connection, and the response to a lost claim shows whether the store honours create-only PUTs.
+// startFetch is startClaim for a GET, whose size is unknown.
+func (l *Log) startFetch(ctx context.Context, request fetchRequest) (_ context.Context, cancel context.CancelFunc) {
+	ctx, cancel = l.config.Scheduler.WithTimeout(ctx, requestTimeout)
+	if !request.isPrefixOnly {
+		l.transfers = append(l.transfers, transfer{request.Position, request.SentAt, ctx, cancel})
+	}
+	return ctx, cancel
+}
+
+// cancelObsoleteTransfers frees congested links of the requests for decided positions, and of surplus downloads. On other links they finish,
+// because a cancellation closes the connection, and the response to a lost claim shows whether the store honours create-only PUTs.
 //
 // A cancelled PUT has an unknown outcome, like one that timed out. If it lands after a truncation, no member trusts it without a pin.
 func (l *Log) cancelObsoleteTransfers(p *protocol) {
+	if p.flow.sampledAt != p.now {
+		return
+	}
 	l.transfers = slices.DeleteFunc(l.transfers, func(t transfer) bool {
-		if s := p.slots[t.position]; p.flow.own.IsCongested() && (t.position <= p.committed || s != nil && s.entry != nil) && t.ctx.Err() == nil {
+		if t.ctx.Err() == nil && p.flow.own.IsCongested() && p.isObsolete(t) {
 			p.counters.CancelledTransferCount++
 			t.cancel()
 		}
 		return t.ctx.Err() != nil
 	})
+}
+
+func (p *protocol) isObsolete(t transfer) bool {
+	if p.now-t.downloadSentAt <= p.health.getLatency.getHedgeDelay() {
+		return false // The response may be small, and a proof for reads.
+	}
+	s := p.slots[t.position]
+	return t.position <= p.committed || s != nil && (s.entry != nil || s.isSurplusDownload(t.downloadSentAt))
 }

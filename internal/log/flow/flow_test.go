@@ -75,6 +75,7 @@ func TestWindowsFillBottleneckWithShortQueue(t *testing.T) {
 		t.Run(fmt.Sprint(bytesPerSecond), func(t *testing.T) {
 			windows := []*Window{{}}
 			var queueDelay time.Duration
+			var links Level
 			for now := time.Duration(0); now < 2*time.Minute; now += SampleInterval {
 				if now == 10*time.Second {
 					windows = append(windows, &Window{})
@@ -85,10 +86,11 @@ func TestWindowsFillBottleneckWithShortQueue(t *testing.T) {
 				}
 				latency := max(time.Duration(float64(inFlightBytes)/bytesPerSecond*float64(time.Second)), baseLatency)
 				queueDelay = latency - baseLatency
+				links.Update(queueDelay, now)
 				for _, window := range windows {
 					window.ObserveBacklog(now)
 					window.ObserveCommit(int(time.Duration(window.GetSize())*SampleInterval/latency), latency)
-					window.Adjust(Sample{queueDelay, now > 0, window.GetSize(), 2, float64(inFlightBytes) / latency.Seconds()}, now)
+					window.Adjust(Sample{&links, window.GetSize(), 2, float64(inFlightBytes) / latency.Seconds()}, now)
 				}
 			}
 			require.Greater(t, queueDelay, TargetDelay/2)
@@ -102,7 +104,7 @@ func TestWindowDoesNotGrowWithoutCommits(t *testing.T) {
 	var window Window
 	for now := time.Duration(0); now < time.Minute; now += SampleInterval {
 		window.ObserveBacklog(now)
-		window.Adjust(Sample{InFlightBytes: window.GetSize(), MemberCount: 8}, now)
+		window.Adjust(Sample{Links: &Level{}, InFlightBytes: window.GetSize(), MemberCount: 8}, now)
 	}
 	require.Equal(t, initialClusterBytes/8, window.GetSize())
 }

@@ -8,12 +8,14 @@ import (
 const (
 	// JitterDelay is the queue delay that idle links show too.
 	JitterDelay = 5 * time.Millisecond
-	// congestionDelay is the queue delay from which links count as congested, until congestionPeriod later.
-	congestionDelay  = TargetDelay / 2
+	// CongestionDelay is the queue delay from which links count as congested, until congestionPeriod later.
+	CongestionDelay  = TargetDelay / 2
 	congestionPeriod = time.Second
 	// A timeout allows for marginFactor times the recent peak of the queue delay, and at most for maxMargin.
 	marginFactor = 3
 	maxMargin    = 2 * MaxDelay
+	// peakLifetime is the time constant of the peak's decay.
+	peakLifetime = 400 * time.Millisecond
 )
 
 // Level follows a queue delay over time. The zero value is an idle link.
@@ -24,8 +26,8 @@ type Level struct {
 
 // Update takes the present delay.
 func (l *Level) Update(delay, now time.Duration) {
-	decay := min(float64(now-l.updatedAt)/float64(congestionPeriod), 1)
-	l.delay, l.peak, l.updatedAt = delay, min(max(delay, l.peak-time.Duration(float64(l.peak)*decay)), maxMargin), now
+	decay := min(float64(now-l.updatedAt)/float64(peakLifetime), 1)
+	l.delay, l.peak, l.updatedAt = delay, min(max(delay, l.peak-time.Duration(float64(l.peak)*decay)), maxMargin/marginFactor+JitterDelay), now
 	if l.HasQueue() {
 		l.congestedUntil = now + congestionPeriod
 	}
@@ -35,7 +37,7 @@ func (l *Level) Update(delay, now time.Duration) {
 func (l *Level) GetDelay() time.Duration { return l.delay }
 
 // HasQueue is IsCongested for the present delay alone.
-func (l *Level) HasQueue() bool { return l.delay >= congestionDelay }
+func (l *Level) HasQueue() bool { return l.delay >= CongestionDelay }
 
 // IsCongested reports whether redundant data would displace useful data.
 func (l *Level) IsCongested() bool { return l.updatedAt < l.congestedUntil }

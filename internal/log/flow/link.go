@@ -68,7 +68,7 @@ func (l *Link) ObserveSend(byteCount int) {
 // uses only a link without a queue. Its size doubles each time that the last repair has been delivered.
 func (l *Link) GetRepairBytes(now time.Duration) int {
 	switch {
-	case l.GetQueueDelay(now) >= congestionDelay:
+	case l.GetQueueDelay(now) >= CongestionDelay:
 		return 0
 	case now-l.repairedAt > MaxDelay:
 		return initialRepairBytes

@@ -14,12 +14,13 @@ const (
 	increaseGain = 16
 	// A window doubles up to fairShare of an equal part of the log, even while larger ones keep the links full.
 	fairShare = 0.75
-	// memoryPeriod is how long after a congestion the measured size replaces the initial one.
-	memoryPeriod = 10 * time.Second
+	// MemoryPeriod is how long after a congestion the measured size replaces the initial one.
+	MemoryPeriod = 10 * time.Second
 	// Nothing more is sent while data is overdue by stallFactor times the usual latency.
 	stallFactor = 4
 	// headroomFactor times the usual bytes in flight pass without waiting.
-	headroomFactor = 3
+	headroomFactor     = 3
+	maxHeadroomLatency = 300 * time.Millisecond
 	// latencySmoothing is the inverse weight of one sample in Window.latency.
 	latencySmoothing = 4
 	// pacingGain lets a paced sender still fill its window.
@@ -65,7 +66,7 @@ func (w *Window) ObserveSend(byteCount int, now time.Duration) {
 
 // ObserveStall has the window grow again from the bytes in flight. The backlog of a stall would fill a size that no commits have confirmed.
 func (w *Window) ObserveStall(inFlightBytes int, now time.Duration) {
-	w.size, w.measuredUntil = min(w.size, float64(max(inFlightBytes, BulkBytes))), now+memoryPeriod
+	w.size, w.measuredUntil = min(w.size, float64(max(inFlightBytes, BulkBytes))), now+MemoryPeriod
 }
 
 // ObserveBacklog records that data waits for the window.
@@ -82,8 +83,8 @@ func (w *Window) ObserveCommit(byteCount int, latency time.Duration) {
 
 // Sample is the state of the links and the log at one time.
 type Sample struct {
-	QueueDelay  time.Duration
-	IsCongested bool
+	// Links follows the queue delay of the links that limit this member.
+	Links *Level
 	// InFlightBytes are in this window.
 	InFlightBytes int
 	// MemberCount members together commit LogBytesPerSecond.
@@ -93,7 +94,7 @@ type Sample struct {
 
 // Adjust moves the size toward the one at which the queue delay is TargetDelay. Call it once in each SampleInterval.
 func (w *Window) Adjust(sample Sample, now time.Duration) {
-	queueDelay := sample.QueueDelay
+	queueDelay := sample.Links.GetDelay()
 	elapsed, latency := max(now-w.adjustedAt, SampleInterval), max(w.latency, queueDelay, SampleInterval)
 	roundCount := min(float64(elapsed)/float64(latency), 1)
 	committedBytes := float64(w.committedBytes)
@@ -101,24 +102,27 @@ func (w *Window) Adjust(sample Sample, now time.Duration) {
 	w.committedBytes, w.adjustedAt = 0, now
 
 	initialSize := float64(initialClusterBytes / sample.MemberCount)
-	if sample.IsCongested {
-		w.measuredUntil = now + memoryPeriod
+	if sample.Links.IsCongested() {
+		w.measuredUntil = now + MemoryPeriod
 	}
 	if now < w.measuredUntil {
 		initialSize = min(initialSize, w.size)
 	}
 	increaseBytes := increaseGain * math.Sqrt(w.size)
-	usedSize := headroomFactor * w.rate * latency.Seconds()
+	// The latency includes any queue that is not measured, so only a part of a long one counts.
+	usedSize := headroomFactor * w.rate * min(latency, maxHeadroomLatency).Seconds()
+	fairSize := fairShare * sample.LogBytesPerSecond / float64(sample.MemberCount) * latency.Seconds()
 	// The effect of a change shows one round later, so a round corrects half of the error.
 	correction := float64(TargetDelay-queueDelay) / float64(latency) / 2
-	fairSize := fairShare * sample.LogBytesPerSecond / float64(sample.MemberCount) * latency.Seconds()
 	switch isLimited := now < w.limitedUntil; {
-	case isLimited && w.size < fairSize && queueDelay < 2*TargetDelay:
+	case isLimited && w.size < fairSize && sample.Links.peak < 2*TargetDelay:
 		w.size = min(w.size+committedBytes, fairSize)
 	case correction < 0:
 		// The part of the window that is in use has caused the queue.
 		w.size = min(w.size, max(float64(sample.InFlightBytes), pacingGain*w.rate*w.latency.Seconds()))
 		w.size += (w.size*correction + increaseBytes) * roundCount
+	case isLimited && sample.Links.peak > 4*TargetDelay:
+		// The commit of a large entry empties the links for a moment.
 	case isLimited && queueDelay < TargetDelay/4:
 		w.size += committedBytes
 	case isLimited:
@@ -127,7 +131,7 @@ func (w *Window) Adjust(sample Sample, now time.Duration) {
 		// A size that is not used says nothing about the links.
 		w.size -= (w.size - max(usedSize, initialSize)) * min(elapsed.Seconds(), 1)
 	}
-	if !sample.IsCongested {
+	if !sample.Links.IsCongested() {
 		w.size = max(w.size, usedSize, initialSize)
 	}
 	w.size = min(max(w.size, minWindowBytes), maxWindowBytes)

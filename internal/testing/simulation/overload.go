@@ -23,6 +23,8 @@ const propertyRecovery property = "overload ends with its cause"
 const (
 	// overloadRecoveryTime after an overload, the latency must be normal again.
 	overloadRecoveryTime = 5 * time.Second
+	// Groups that cannot hear each other learn of each other's queues only from their entries.
+	unlinkedRecoveryTime = 20 * time.Second
 	latencySampleTime    = 3 * time.Second
 	bulkWritesPerSecond  = 30
 	bulkWriteTimeout     = 5 * time.Second
@@ -38,6 +40,9 @@ func (s *scenario) capLinks(random *rand.Rand) {
 	s.LinkRate = chooseOne[simlink.Rate](random, 10, 20, 40) * simlink.Mbps
 	// With less, the pins or the request budget would limit the log before the links do.
 	s.SegmentSize, s.Tuning.PutBudget = 64, 0
+	if !s.IsTruncationFocused {
+		s.LogRetention = max(s.LogRetention, 10*time.Second) // A restore would hide the recovery of the links.
+	}
 	if len(s.Faults) > 0 && !s.HasMemorySnapshot {
 		s.Faults = append(s.Faults, fault{name: "bandwidth drop", inject: injectBandwidthDrop})
 	}
@@ -164,9 +169,19 @@ func (w *simulatedCluster) checkRecoveryFromOverload(ctx context.Context) {
 		injectBandwidthDrop(w, chooseOne(w.Random, w.members...), wait)
 	}
 
-	_ = w.Sleep(ctx, overloadRecoveryTime)
-	if latency := load.measureLatency(ctx); latency > min(2*normalLatency+100*time.Millisecond, bulkWriteTimeout/2) {
-		w.failf(propertyRecovery, "%v after %q of %v, the write p90 is %v; before, it was %v", overloadRecoveryTime, trigger, duration, latency, normalLatency)
+	endTime, recoveryTime := w.Now(), overloadRecoveryTime
+	if !w.scenario.HasPeers || w.scenario.HasPermanentPeerFaults {
+		recoveryTime = unlinkedRecoveryTime
+	}
+	for _ = w.Sleep(ctx, overloadRecoveryTime); ; {
+		elapsed, latency := w.Now()-endTime, load.measureLatency(ctx)
+		if latency <= min(2*normalLatency+100*time.Millisecond, bulkWriteTimeout/2) {
+			break
+		}
+		if elapsed >= recoveryTime {
+			w.failf(propertyRecovery, "%v after %q of %v, the write p90 is %v; before, it was %v", elapsed, trigger, duration, latency, normalLatency)
+			break
+		}
 	}
 	cancel()
 	_ = group.Wait() // The tasks return only the error of ctx.
