@@ -41,7 +41,8 @@ func (s *Server) newAdmissionController() (*admission.Controller, error) {
 			progress := s.backend.GetApplyProgress()
 			return progress.IntakeBytes, progress.BatchBytes
 		},
-		CountConnections: func() int { return s.listener.budget.GetStatistics().ConnectionCount },
+		AreLinksCongested: func() bool { return s.backend.GetApplyProgress().AreLinksCongested },
+		CountConnections:  func() int { return s.listener.budget.GetStatistics().ConnectionCount },
 		GetApplyProgress: func() admission.ApplyProgress {
 			progress := s.backend.GetApplyProgress()
 			return admission.ApplyProgress{

@@ -175,6 +175,8 @@ type overloadGate struct {
 	writes        []waitingWrite
 	hasWrites     scheduler.Signal
 	sheddingUntil time.Duration
+	// uncongestedAt is the last time at which the links were seen to be free.
+	uncongestedAt time.Duration
 }
 
 type waitingWrite struct {
@@ -184,11 +186,15 @@ type waitingWrite struct {
 
 func (g *overloadGate) admitWrites(ctx context.Context) {
 	const dispatchInterval, maxBurstWait, maxSheddingWait, sheddingPeriod = 5 * time.Millisecond, 4 * time.Second, 100 * time.Millisecond, 2 * time.Second
+	const maxCongestedWait = 2 * time.Second
 	for timeout := scheduler.NoTimeout; g.hasWrites.Wait(ctx, timeout) == nil; {
 		timeout = scheduler.NoTimeout
 		for now := g.member.process.Now(); len(g.writes) > 0; g.writes = g.writes[1:] {
 			waitingBytes, batchBytes := g.member.GetIntakeLevel()
-			if wait := now - g.writes[0].arrivedAt; wait > maxBurstWait || now < g.sheddingUntil && wait > maxSheddingWait {
+			if !g.member.Status().IsCongested {
+				g.uncongestedAt = now
+			}
+			if wait := now - g.writes[0].arrivedAt; wait > maxBurstWait || min(wait, now-g.uncongestedAt) > maxCongestedWait || now < g.sheddingUntil && wait > maxSheddingWait {
 				g.sheddingUntil = now + sheddingPeriod
 			} else if waitingBytes < batchBytes {
 				_, err := g.member.Append(g.writes[0].record)

@@ -53,6 +53,8 @@ type Status struct {
 	// QueueDelay is how long bulk data waits on the links that limit this member. WindowBytes bounds its uncommitted records.
 	QueueDelay  time.Duration
 	WindowBytes int
+	// IsCongested means that QueueDelay has recently reached flow.CongestionDelay.
+	IsCongested bool
 }
 
 // GetWriteStall returns how long this member has been unable to get a write committed.
@@ -65,7 +67,7 @@ func (p *protocol) getStatus() Status {
 	return Status{
 		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, ConfirmedAt: p.confirmedAt,
 		GroupSize: p.tree.countGroupMembers(), IsFollower: p.tree.isFollower(), FollowerCount: p.tree.countFollowers(),
-		QueueDelay: p.flow.own.GetDelay(), WindowBytes: p.flow.window.GetSize(),
+		QueueDelay: p.flow.own.GetDelay(), WindowBytes: p.flow.window.GetSize(), IsCongested: p.flow.own.IsCongested(),
 		VacantPosition: vacantPosition, VacantAt: vacantAt,
 		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.writes.isPutFailing(),
 	}

@@ -16,6 +16,8 @@ type ApplyProgress struct {
 	MemberCount int
 	// IntakeBytes is the size of this member's commands that wait for a position, which takes about BatchBytes of them.
 	IntakeBytes, BatchBytes int64
+	// AreLinksCongested is log.Status.IsCongested.
+	AreLinksCongested bool
 }
 
 // appliedWork holds the totals of ApplyProgress.
@@ -40,7 +42,7 @@ func (r *Replica) GetApplyProgress() ApplyProgress {
 	status := r.log.Status()
 	intakeBytes, batchBytes := r.log.GetIntakeLevel()
 	return ApplyProgress{
-		IntakeBytes: intakeBytes, BatchBytes: batchBytes,
+		IntakeBytes: intakeBytes, BatchBytes: batchBytes, AreLinksCongested: status.IsCongested,
 		CommittedPosition: status.Committed, AppliedPosition: r.machine.Position(), MemberCount: status.GroupSize,
 		OperationCount: r.appliedWork.operationCount.Load(), ByteCount: r.appliedWork.byteCount.Load(),
 	}

@@ -112,6 +112,8 @@ type Config struct {
 	GetApplyProgress func() ApplyProgress
 	// GetIntakeLevel returns the bytes that wait for a log position, and how many of them one position takes.
 	GetIntakeLevel func() (waitingBytes, batchBytes int64)
+	// AreLinksCongested reports whether the links to the peers or the store limit the log.
+	AreLinksCongested func() bool
 	// CountConnections returns the number of open client connections.
 	CountConnections func() int
 }

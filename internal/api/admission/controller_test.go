@@ -68,6 +68,7 @@ func newTestConfig(slotCount int64) Config {
 	return Config{
 		SlotCount: slotCount, ScanCount: 1, MeasureLinkDelay: func() time.Duration { return 0 }, CountConnections: func() int { return 100 },
 		GetApplyProgress: func() ApplyProgress { return ApplyProgress{} }, GetIntakeLevel: func() (int64, int64) { return 0, 1 << 20 },
+		AreLinksCongested: func() bool { return false },
 	}
 }
 
@@ -412,6 +413,24 @@ func TestSetupStartsSlowlyAndUsesOnlySpareCapacity(t *testing.T) {
 		} else {
 			require.Equal(t, int(5*baseRate), admittedCount)
 		}
+	}
+}
+
+func TestWriteWaitsLessForCongestedLinksThanForStalledStore(t *testing.T) {
+	for congestionStart, expectedWait := range map[time.Duration]time.Duration{0: maxCongestedWait, time.Second: time.Second + maxCongestedWait, time.Minute: maxBurstWait} {
+		start, config := time.Now(), newTestConfig(1)
+		now := start
+		config.GetIntakeLevel = func() (int64, int64) { return 1 << 30, 1 << 20 }
+		config.AreLinksCongested = func() bool { return now.Sub(start) >= congestionStart }
+		c := newController(config, now)
+		var result error
+		c.advance(newWaiter(t.Context(), Caller{}, Demand{LogSpace: 1000}, func(err error) { result = err }, now))
+		for result == nil && now.Sub(start) < time.Minute {
+			now = now.Add(modelStep)
+			c.dispatch(now)
+		}
+		require.ErrorIs(t, result, ErrOverloaded)
+		require.InDelta(t, expectedWait, now.Sub(start), float64(2*sweepInterval))
 	}
 }
 

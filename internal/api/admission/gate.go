@@ -11,7 +11,10 @@ import (
 const (
 	// maxBurstWait is how long a call waits before it is refused. It is below etcd's request timeout of 7 s.
 	maxBurstWait = 4 * time.Second
-	// maxHeavyWait replaces it at the gates for heavy callers, which are narrow by choice. A loader is to be slowed there, not refused.
+	// maxCongestedWait is how long a write waits for congested links. The backlog must drain
+	// through what the normal load leaves of them, so a longer wait would prolong every overload.
+	maxCongestedWait = 2 * time.Second
+	// maxHeavyWait replaces maxBurstWait at the gates for heavy callers, which are narrow by choice. A loader is to be slowed there, not refused.
 	maxHeavyWait = 30 * time.Second
 	// maxSheddingWait replaces both on a connection that had a refusal within the last sheddingPeriod.
 	// That connection's demand does not slow down with the delay, so a long queue would only add latency.
@@ -66,10 +69,11 @@ func newDebt(ctx context.Context, caller Caller, demand Demand, resume func(erro
 type gate struct {
 	resource Resource
 	// limit may point to one of the next fields.
-	limit  limit
-	bucket tokenBucket
-	slots  slotPool
-	window applyWindow
+	limit   limit
+	bucket  tokenBucket
+	slots   slotPool
+	window  applyWindow
+	batches batchWindow
 
 	waitingCount, delayedCount, refusedCount atomic.Int64
 	// waitingCost is what the waiters have yet to pay. unservedCost also has the cost of those
@@ -97,7 +101,7 @@ func (g *gate) initialize(resource Resource, config Config) {
 		g.window.guaranteed, g.limit = &g.bucket, &g.window
 		g.window.size.Store(math.MaxInt64)
 	case LogSpace:
-		g.limit = &batchWindow{getLevel: config.GetIntakeLevel}
+		g.batches.getLevel, g.batches.areLinksCongested, g.limit = config.GetIntakeLevel, config.AreLinksCongested, &g.batches
 	default:
 		g.limit = &g.bucket
 		g.bucket.setRate(math.Inf(1))
@@ -215,6 +219,10 @@ func (g *gate) checkExpiry(connection *flow, now time.Time) bool {
 		maxWait = maxSheddingWait
 	} else if !g.isForHeavyCallers() {
 		maxWait = min(maxWait, maxBurstWait)
+	}
+	if since := g.batches.congestedSince; !since.IsZero() {
+		// The wait for a stalled store does not count.
+		maxWait = min(maxWait, max(since.Sub(w.arrivedAt), 0)+maxCongestedWait)
 	}
 	if w.err = w.ctx.Err(); w.err == nil && g.canRefuse() && now.Sub(w.arrivedAt) > maxWait {
 		w.err = ErrOverloaded

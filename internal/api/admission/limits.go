@@ -82,7 +82,10 @@ func (p *slotPool) tryTake(int64) bool {
 // batchWindow lets writes pass until a full batch waits for its position. A small
 // write may start the batch after that, so that it need not wait behind large ones.
 type batchWindow struct {
-	getLevel func() (waitingBytes, batchBytes int64)
+	getLevel          func() (waitingBytes, batchBytes int64)
+	areLinksCongested func() bool
+	// congestedSince is zero unless the links are congested.
+	congestedSince time.Time
 	// freeBytes is the room at the last refill, less what has passed since.
 	freeBytes, batchBytes atomic.Int64
 }
@@ -99,7 +102,12 @@ func (w *batchWindow) tryTake(byteCount int64) bool {
 	return true
 }
 
-func (w *batchWindow) refill(time.Time) {
+func (w *batchWindow) refill(now time.Time) {
+	if !w.areLinksCongested() {
+		w.congestedSince = time.Time{}
+	} else if w.congestedSince.IsZero() {
+		w.congestedSince = now
+	}
 	waitingBytes, batchBytes := w.getLevel()
 	w.freeBytes.Store(batchBytes - waitingBytes)
 	w.batchBytes.Store(batchBytes)
