@@ -262,8 +262,13 @@ func (p *protocol) computeMaxClaimBytes() int {
 // isPrefixStalled reports whether bulk data waits for an overdue position. Further positions could
 // not commit before that one, and their claims would carry the same batches again.
 func (p *protocol) isPrefixStalled() bool {
+	return p.pool.undecidedBytes >= flow.BulkBytes && p.isPrefixOverdue(p.flow.getMargin())
+}
+
+// isPrefixOverdue reports whether the position that blocks the log has been open for longer than hedges and margin explain.
+func (p *protocol) isPrefixOverdue(margin time.Duration) bool {
 	s := p.slots[p.occupiedThrough+1]
-	return s != nil && s.isOpen && p.pool.undecidedBytes >= flow.BulkBytes && p.now-s.openedAt > p.health.getStallDelay()+p.flow.getMargin()
+	return s != nil && s.isOpen && p.now-s.openedAt > p.health.getStallDelay()+margin
 }
 
 // hasRoomForRedundantClaim reports whether this member may upload s although another claim of it is known. Its

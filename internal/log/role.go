@@ -102,7 +102,7 @@ func (t *tree) countGroupMembers() int {
 // leaveCoreIfSurplus runs before each heartbeat of a core member.
 func (t *tree) leaveCoreIfSurplus() {
 	core := t.listCore()
-	if t.now < t.role.stayUntil || !topology.IsSurplus(core, t.group.coreSize) {
+	if t.now < t.role.stayUntil || t.host.describePace().isStalled || !topology.IsSurplus(core, t.group.coreSize) {
 		return
 	}
 	// Nobody forwards a follower's messages.

@@ -63,6 +63,8 @@ type pace struct {
 	// queueMargin is from flowControl.getMargin.
 	queueMargin time.Duration
 	isCongested bool
+	// isStalled means that no claim succeeds. Members that have not yet tried then only look healthier than the others.
+	isStalled bool
 }
 
 func (t *tree) checkInvariants() {

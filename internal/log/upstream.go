@@ -97,6 +97,8 @@ func (t *tree) updateUpstream() {
 		// Changing to another degraded parent gains nothing, and a change costs more the more batches are under way.
 		state := t.getParentState(u.parent)
 		isSettled := state == bestState && state < parentHealthy || t.now < u.changedAt+dwellFactor*t.getQueueDelay()
+		// In a stall, all followers would move to the last member to notice it.
+		isSettled = isSettled || best != nil && best.committed <= t.window.committed && u.parent.parent.report.state == state && t.host.describePace().isStalled
 		if state > bestState || isSettled && state > parentDetached {
 			best, bestState = u.parent, state
 		}
