@@ -53,10 +53,9 @@ func summarizeLags(records []registry.Record, ownID uint64, groupSize int, now t
 			healthyCount++
 		}
 	}
-	areMostLagging := laggingCount > healthyCount
 	return lease.Lags{
-		IsAnyLagging: laggingCount > 0, AreMostLagging: areMostLagging,
-		IsMajorityCutOff: areMostLagging && !isOwnLagging && 2*groupSize <= laggingCount+healthyCount,
+		IsAnyLagging:     laggingCount > 0,
+		IsMajorityCutOff: laggingCount > healthyCount && !isOwnLagging && 2*groupSize <= laggingCount+healthyCount,
 	}
 }
 

@@ -46,7 +46,7 @@ func TestOnlyALaggingMajorityOfOthersDelaysOwnLeases(t *testing.T) {
 				Member: registry.Member{ID: uint64(index + 1)}, Progress: registry.Progress{IsReady: true, IsLagging: mark}, WrittenAt: now.Add(-30 * time.Second),
 			})
 		}
-		expected := lease.Lags{IsAnyLagging: slices.Contains(test.marks, true), AreMostLagging: test.expected || test.marks[0], IsMajorityCutOff: test.expected}
+		expected := lease.Lags{IsAnyLagging: slices.Contains(test.marks, true), IsMajorityCutOff: test.expected}
 		assert.Equal(t, expected, summarizeLags(records, 1, 1, now), name)
 		assert.False(t, summarizeLags(records, 1, len(records), now).IsMajorityCutOff, name)
 	}

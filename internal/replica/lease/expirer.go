@@ -111,7 +111,7 @@ func NewExpirer(config Config, leases state.LeaseChanges) *Expirer {
 		config: config, bounds: commitBounds{reached: Vacancy{At: unknownTime}}, query: ageQuery{isDue: true}, bypassedAt: unknownTime, massRemovalAt: unknownTime,
 		timers: timerSet{
 			serving: servingClock{servedAt: now}, timers: make(map[int64]*timer, len(leases.Changes)), clock: leases.Clock, activatedAfter: unknownTime,
-			failover: failoverRules{periods: periods, presentAt: unknownTime, majorityLaggedAt: unknownTime, lagEnds: [classCount]time.Duration{unknownTime, unknownTime}},
+			failover: failoverRules{periods: periods, presentAt: unknownTime, lagEnds: [classCount]time.Duration{unknownTime, unknownTime}},
 		},
 	}
 	e.timers.update(leases, &e.bounds)

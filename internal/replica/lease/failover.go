@@ -17,8 +17,6 @@ const (
 	// maxLagDelay is how long a lease outlasts its TTL during a lag. It counts from the end of the TTL, so repeated lags do not add up.
 	maxLagDelay      = time.Minute
 	lagCheckInterval = time.Second
-	// maxMajorityLagDelay bounds the time that a lag of most members adds, because a slow store marks all members for as long as it lasts.
-	maxMajorityLagDelay = 10 * time.Minute
 	// lagCheckWindow leaves time to read the records of a large cluster, which takes several checks.
 	lagCheckWindow = 10 * time.Second
 )
@@ -106,8 +104,6 @@ type failoverRules struct {
 	presentAt time.Duration
 	// reconnectedAt is the serving time by which the clients' reconnect backoffs to this member have ended.
 	reconnectedAt time.Duration
-	// majorityLaggedAt is the last serving time at which most members lagged.
-	majorityLaggedAt time.Duration
 	// Each class waits for lagging members until its lagEnds. These and nextLagCheckAt are serving times.
 	lagEnds        [classCount]time.Duration
 	nextLagCheckAt time.Duration
@@ -137,23 +133,18 @@ func (r *failoverRules) addPeriods(class timerClass, end time.Duration) time.Dur
 	return max(end+r.periods.Failover, min(r.reconnectedAt, end+r.periods.Reconnect))
 }
 
-// computeExtendedEnd is addPeriods with the delays for lagging members. While most members lag, a client
-// that fails over probably finds none that commits. That is an outage, so the delays count from its end.
+// computeExtendedEnd is addPeriods with the delay for lagging members.
 func (r *failoverRules) computeExtendedEnd(t *timer, servingTime time.Duration) time.Duration {
-	end, extended := t.end, r.addPeriods(t.class, t.end)
-	if t.class == classFailover {
-		end = max(end, min(r.majorityLaggedAt, end+maxMajorityLagDelay))
-		extended = max(extended, end+r.periods.Failover)
-	}
+	extended := r.addPeriods(t.class, t.end)
 	if servingTime < r.lagEnds[t.class] {
-		return max(extended, end+maxLagDelay)
+		return max(extended, t.end+maxLagDelay)
 	}
 	return extended
 }
 
 // Lags is what the members' records say about their lags.
 type Lags struct {
-	IsAnyLagging, AreMostLagging bool
+	IsAnyLagging bool
 	// IsMajorityCutOff means that this member keeps up, and the lagging majority cannot hedge renewals through it.
 	IsMajorityCutOff bool
 }
@@ -175,9 +166,6 @@ func (e *Expirer) checkLags(status LogStatus) {
 	lags := e.config.GetLags()
 	if r.nextLagCheckAt = now + lagCheckInterval; lags.IsAnyLagging {
 		r.lagEnds[classFailover] = now + maxGracePeriod
-	}
-	if lags.AreMostLagging {
-		r.majorityLaggedAt = now
 	}
 	if lags.IsMajorityCutOff {
 		r.lagEnds[classOwn] = now + maxGracePeriod

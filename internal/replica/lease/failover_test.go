@@ -200,29 +200,17 @@ func TestLateLagMarkDelaysExpiry(t *testing.T) {
 	})
 }
 
-func TestLagOfMostMembersDoesNotCountTowardTheFailoverPeriod(t *testing.T) {
-	for isAnyLagging, expectedDelay := range map[bool]time.Duration{false: DefaultFailoverPeriod, true: maxLagDelay} {
-		runEstablishedCluster(t, 3, func(c *cluster, renewer *member) {
-			renewer.process.Pause()
-			c.lags = Lags{IsAnyLagging: true, AreMostLagging: true}
-			c.sleep(5 * time.Minute)
-			c.lags = Lags{IsAnyLagging: isAnyLagging}
-			c.requireExpiryBetween(expectedDelay-lagCheckInterval, expectedDelay+time.Second)
-		})
-	}
-}
-
 func TestLagOfAllMembersDelaysNoAnsweredRenewal(t *testing.T) {
 	runEstablishedCluster(t, 3, func(c *cluster, _ *member) {
-		c.lags = Lags{IsAnyLagging: true, AreMostLagging: true}
+		c.lags = Lags{IsAnyLagging: true}
 		c.requireExpiryAfter(shortTTL)
 	})
 }
 
-func TestLastingLagOfMostMembersDoesNotPreventExpiry(t *testing.T) {
+func TestLastingLagDelaysExpiryByOneMinute(t *testing.T) {
 	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
 		renewer.process.Kill()
-		c.lags = Lags{IsAnyLagging: true, AreMostLagging: true}
-		c.requireExpiryAfter(shortTTL + maxMajorityLagDelay + maxLagDelay)
+		c.lags = Lags{IsAnyLagging: true}
+		c.requireExpiryAfter(shortTTL + maxLagDelay)
 	})
 }

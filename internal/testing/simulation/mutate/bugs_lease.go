@@ -23,7 +23,6 @@ var leaseBugs = []bug{
 		"IsOwnRenewal: a.needsResult", "IsOwnRenewal: false"}}},
 	{"halve-failover-period", "lease safety", []substitution{
 		{"replica/lease/failover.go", "end+r.periods.Failover,", "end+r.periods.Failover/2,"},
-		{"replica/lease/failover.go", "end+r.periods.Failover)", "end+r.periods.Failover/2)"},
 	}},
 	{"skip-reconnect-period", "lease safety", []substitution{{"replica/lease/failover.go",
 		"servingTime+min(absence+r.periods.Failover, r.periods.Reconnect)", "servingTime"}}},
