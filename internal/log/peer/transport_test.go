@@ -94,6 +94,28 @@ func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
 	}
 }
 
+func TestBulkMessagesDelayNoOtherMessage(t *testing.T) {
+	identity := generateIdentity(t)
+	sender, receiver := startPeer(t, identity, 1, waitTimeout), startPeer(t, identity, 2, waitTimeout)
+	sender.SetPeers([]Member{receiver.self})
+	sender.SendBulk(2, []byte("first"))
+	require.Equal(t, "first", string(receive(t, receiver.deliveries).message), "the first connection serves until the second is up")
+	require.Eventually(t, sender.links[2].bulk.isConnected.Load, waitTimeout, time.Millisecond)
+
+	// The receiver's channel holds half of them, and the others stay on their connection.
+	messageCount := 2 * cap(receiver.deliveries)
+	for range messageCount {
+		sender.SendBulk(2, make([]byte, 1<<10))
+	}
+	sender.Send(2, []byte("control"))
+	require.Eventually(t, func() bool {
+		return receiver.Stats().ReceivedByteCount%(1<<10) == uint64(len("first")+len("control"))
+	}, waitTimeout, time.Millisecond)
+	for range messageCount + 1 {
+		receive(t, receiver.deliveries)
+	}
+}
+
 func TestMessageThatEndsWithFullRecordNeedsNoHeartbeat(t *testing.T) {
 	identity := generateIdentity(t)
 	sender, receiver := startPeer(t, identity, 1, time.Hour), startPeer(t, identity, 2, time.Hour)

@@ -13,6 +13,7 @@ import (
 const (
 	fixedSeedCount    = 165
 	fleetSeedCount    = 24
+	cappedSeedCount   = 16
 	downloadSeedCount = 16
 	replaySeedCount   = 20
 )
@@ -45,20 +46,26 @@ var expectedEvents = []string{
 	"log: all data is local",
 	"log: restored a checkpoint",
 	"log: restoring after a truncation",
+	"overload: burst",
+	"overload: one slow link",
+	"overload: slow links",
+	"overload: store outage",
 	"read: shared proof",
 	"role: returned to the core",
 }
 
 func TestFixedSeeds(t *testing.T) {
-	results := make([]simulation.Result, fixedSeedCount+fleetSeedCount+downloadSeedCount)
+	var seeds []uint64
+	for _, series := range []struct{ first, count uint64 }{
+		{1, fixedSeedCount}, {simulation.FirstFleetSeed, fleetSeedCount}, {simulation.FirstCappedSeed, cappedSeedCount}, {simulation.FirstDownloadSeed, downloadSeedCount},
+	} {
+		for offset := range series.count {
+			seeds = append(seeds, series.first+offset)
+		}
+	}
+	results := make([]simulation.Result, len(seeds))
 	t.Run("seed", func(t *testing.T) {
-		for index := range results {
-			seed := uint64(index + 1)
-			if index >= fixedSeedCount+fleetSeedCount {
-				seed += simulation.FirstDownloadSeed - fixedSeedCount - fleetSeedCount
-			} else if index >= fixedSeedCount {
-				seed += simulation.FirstFleetSeed - fixedSeedCount
-			}
+		for index, seed := range seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				results[index] = simulation.RunSeed(seed, nil)
@@ -83,6 +90,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 		})
 	}
 	require.NoError(t, simulation.RunSeedTwice(simulation.FirstFleetSeed).Err)
+	require.NoError(t, simulation.RunSeedTwice(simulation.FirstCappedSeed+1).Err)
 	assert.NotEqual(t, simulation.RunSeed(1, nil).Digest, simulation.RunSeed(2, nil).Digest)
 }
 

@@ -20,10 +20,13 @@ type bug struct {
 	substitutions      []substitution
 }
 
-// getFirstSeed selects the seeds with followers or partial states for the bugs in their code.
+// getFirstSeed selects the seeds with followers, capped links or partial states for the bugs in their code.
 func (b bug) getFirstSeed() uint64 {
 	if strings.HasPrefix(b.name, "follower-") {
 		return simulation.FirstFleetSeed
+	}
+	if strings.HasPrefix(b.name, "flow-") {
+		return simulation.FirstCappedSeed
 	}
 	if strings.HasPrefix(b.name, "download-") {
 		return simulation.FirstDownloadSeed
@@ -52,4 +55,4 @@ var requiredMistakes = map[string]string{
 	"release-pins-recorded-in-data-directory": "none",
 }
 
-var bugs = slices.Concat(orderingBugs, readBugs, integrityBugs, truncationBugs, applyBugs, dateBugs, leaseBugs, downloadBugs)
+var bugs = slices.Concat(orderingBugs, readBugs, integrityBugs, truncationBugs, applyBugs, dateBugs, leaseBugs, downloadBugs, flowBugs)
