@@ -5,8 +5,29 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
+
+const (
+	// dispatcherRate arrivals a second take a small part of a processor, so a dispatcher catches up quickly.
+	dispatcherRate = 12_000
+	// From minBatchedRate arrivals a second, a shard reads its sockets every batchInterval, which adds to the latencies.
+	minBatchedRate = 100_000
+	batchInterval  = 500 * time.Microsecond
+)
+
+func (c *Config) getShardRate() float64 {
+	_, totalRate := c.getArrivalRates()
+	return totalRate / float64(c.ShardCount)
+}
+
+func (c *Config) getBatchInterval() time.Duration {
+	if c.getShardRate() < minBatchedRate {
+		return 0
+	}
+	return batchInterval
+}
 
 // getArrivalRates returns the arrivals per second of each class, over all shards.
 func (c *Config) getArrivalRates() (rates [classCount]float64, total float64) {
@@ -35,7 +56,7 @@ func (c *Config) getBurstFactor(offset time.Duration) float64 {
 // generateLoad runs independent Poisson processes, whose sum is one, and
 // returns when every operation has ended.
 func (r *run) generateLoad(ctx context.Context) {
-	dispatcherCount := min(max(runtime.GOMAXPROCS(0)/4, 1), 4, r.config.MaxInFlight)
+	dispatcherCount := min(1+int(r.config.getShardRate()*max(r.config.getBurstFactor(r.config.BurstAt), 1)/dispatcherRate), 2*runtime.GOMAXPROCS(0), r.config.MaxInFlight)
 	sleep := time.Sleep
 	if r.probeTimer != nil {
 		dispatcherCount, sleep = 1, r.probeTimer.sleep
@@ -48,18 +69,20 @@ func (r *run) generateLoad(ctx context.Context) {
 	dispatchers.Wait()
 }
 
-// dispatchArrivals never waits for a response. It reuses workers to keep their
-// grown stacks, and counts an arrival as an error when all of them are busy.
+// dispatchArrivals never waits for a response. It sends reads itself, and reuses the workers
+// of other operations to keep their grown stacks. An arrival beyond its share of MaxInFlight counts as an error.
 func (r *run) dispatchArrivals(ctx context.Context, random *rand.Rand, dispatcherCount int, sleep func(time.Duration)) {
 	rates, totalRate := r.config.getArrivalRates()
 	if totalRate == 0 {
 		return
 	}
-	var workers sync.WaitGroup
-	defer workers.Wait()
+	var operations inFlightOperations
+	defer operations.Wait()
+	// A shared cancelable parent would put every request behind its mutex.
+	requestContext := context.WithoutCancel(ctx)
 	idleWorkers := make(chan operation)
 	defer close(idleWorkers)
-	spareWorkerCount := r.config.MaxInFlight / dispatcherCount
+	maxInFlightCount := int64(r.config.MaxInFlight / dispatcherCount)
 	meanInterval := float64(time.Second) * float64(dispatcherCount*r.config.ShardCount) / totalRate
 	locks := newZipf(r.config.LockCount, r.config.Skew/2)
 	start := r.getMeasurementStart()
@@ -79,26 +102,46 @@ func (r *run) dispatchArrivals(ctx context.Context, random *rand.Rand, dispatche
 		if next.rank = r.ranks.drawRank(random); next.class == classLock {
 			next.rank = locks.drawRank(random)
 		}
+		if !operations.tryAdd(maxInFlightCount) {
+			next.client.getRecorder(next.class).recordError(errorDropped)
+			continue
+		}
+		if next.isRead() && next.startRead(requestContext, &operations) {
+			continue
+		}
 		select {
 		case idleWorkers <- next:
 		default:
-			if spareWorkerCount == 0 {
-				next.client.getRecorder(next.class).recordError(errorDropped)
-				continue
-			}
-			spareWorkerCount--
-			workerRandom := splitRandom(random)
-			workers.Go(func() { r.executeOperations(ctx, workerRandom, next, idleWorkers) })
+			go r.executeOperations(requestContext, splitRandom(random), next, idleWorkers, &operations)
 		}
 	}
 }
 
-func (r *run) executeOperations(ctx context.Context, random *rand.Rand, first operation, queue <-chan operation) {
-	// A shared cancelable parent would put every request behind its mutex.
-	ctx = context.WithoutCancel(ctx)
+// inFlightOperations counts the operations of one dispatcher, which alone adds any.
+type inFlightOperations struct {
+	sync.WaitGroup
+	count atomic.Int64
+}
+
+func (o *inFlightOperations) tryAdd(maxCount int64) bool {
+	if o.count.Load() >= maxCount {
+		return false
+	}
+	o.count.Add(1)
+	o.Add(1)
+	return true
+}
+
+func (o *inFlightOperations) removeOne() {
+	o.count.Add(-1)
+	o.Done()
+}
+
+func (r *run) executeOperations(ctx context.Context, random *rand.Rand, first operation, queue <-chan operation, operations *inFlightOperations) {
 	for next, ok := first, true; ok; next, ok = <-queue {
 		r.schedulingLag.recordLatency(r.clock.getTime() - next.intendedTime)
 		next.execute(ctx, random)
+		operations.removeOne()
 	}
 }
 

@@ -77,7 +77,7 @@ func (c *client) openSession(ctx context.Context, e *endpoint) *session {
 	failover := *e.failover.Load()
 	ctx, cancel := context.WithTimeout(ctx, c.run.config.HangTimeout)
 	defer cancel()
-	connection, err := transport.Dial(ctx, e.address, c.run.config.TLS)
+	connection, err := c.run.dialer.Dial(ctx, e.address)
 	if err != nil {
 		return nil
 	}
@@ -207,38 +207,61 @@ func (c *client) openStream(ctx context.Context, current *session, method string
 // invoke sends an idempotent request within the request timeout, and returns
 // the session that answered. After a disconnection it sends it again.
 func (c *client) invoke(ctx context.Context, method string, request, response proto.Message) (*session, error) {
-	return c.invokeWithID(ctx, method, request, response, true, "")
+	return c.completeCall(ctx, c.newCall(method, request, response), attempt{})
 }
 
 // invokeWrite sends a write, which only a request ID makes safe to retry.
 func (c *client) invokeWrite(ctx context.Context, method string, request, response proto.Message) error {
-	var requestID string
-	if c.run.config.UseRequestIDs {
-		requestID = uuid.Must(uuid.NewV7()).String()
+	write := c.newCall(method, request, response)
+	if write.isIdempotent = c.run.config.UseRequestIDs; write.isIdempotent {
+		write.requestID = uuid.Must(uuid.NewV7()).String()
 	}
-	_, err := c.invokeWithID(ctx, method, request, response, requestID != "", requestID)
+	_, err := c.completeCall(ctx, write, attempt{})
 	return err
 }
 
-func (c *client) invokeWithID(ctx context.Context, method string, request, response proto.Message, isIdempotent bool, requestID string) (*session, error) {
-	for deadline := time.Now().Add(c.run.config.RequestTimeout); ; {
-		if current := c.session.Load(); current != nil {
-			token := c.account.getToken()
-			err := current.connection.Call(ctx, method, deadline, request, response, newTokenHeader(token), transport.Header{Name: requestIDHeader, Value: requestID})
-			canRepeat := isIdempotent || errors.Is(err, transport.ErrNotProcessed)
+// unaryCall is what all attempts of a call share.
+type unaryCall struct {
+	method, requestID string
+	request, response proto.Message
+	deadline          time.Time
+	isIdempotent      bool
+}
+
+// attempt is one transmission of a call. The zero value is none.
+type attempt struct {
+	session *session
+	token   string
+	err     error
+}
+
+func (c *client) newCall(method string, request, response proto.Message) unaryCall {
+	return unaryCall{method: method, request: request, response: response, deadline: time.Now().Add(c.run.config.RequestTimeout), isIdempotent: true}
+}
+
+// completeCall continues after last until call has a final result, and returns the session that gave it.
+func (c *client) completeCall(ctx context.Context, call unaryCall, last attempt) (*session, error) {
+	for ; ; last = (attempt{}) {
+		if current := c.session.Load(); last.session == nil && current != nil {
+			last = attempt{session: current, token: c.account.getToken()}
+			last.err = current.connection.Call(ctx, call.method, call.deadline, call.request, call.response,
+				newTokenHeader(last.token), transport.Header{Name: requestIDHeader, Value: call.requestID})
+		}
+		if err := last.err; last.session != nil {
+			canRepeat := call.isIdempotent || errors.Is(err, transport.ErrNotProcessed)
 			if c.account.needsLogin(err) {
-				if err, canRepeat = c.replaceToken(ctx, current, deadline, token), true; err == nil {
+				if err, canRepeat = c.replaceToken(ctx, last.session, call.deadline, last.token), true; err == nil {
 					continue
 				}
 			}
 			if !canRepeat || !isDisconnection(err) {
-				return current, err
+				return last.session, err
 			}
 		}
 		if !sleepFor(ctx, retryDelay) {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
-		if time.Now().After(deadline) {
+		if time.Now().After(call.deadline) {
 			return nil, status.FromContextError(context.DeadlineExceeded).Err()
 		}
 	}

@@ -96,12 +96,6 @@ type rangeCall struct {
 
 var rangeCalls = sync.Pool{New: func() any { return &rangeCall{} }}
 
-func newRangeCall(key, end []byte, limit int64, isStale bool) *rangeCall {
-	c := rangeCalls.Get().(*rangeCall)
-	c.request.Key, c.request.RangeEnd, c.request.Limit, c.request.Serializable = key, end, limit, isStale
-	return c
-}
-
 func (c *rangeCall) release() { rangeCalls.Put(c) }
 
 // Decode implements transport.Decoder.
@@ -124,13 +118,12 @@ func (c *rangeCall) Decode(data []byte) error {
 	return nil
 }
 
-// watchResponse refers to its stream's buffer, so it is valid until the next one is received.
+// watchResponse refers to the data that it was decoded from.
 type watchResponse struct {
 	pb.WatchResponse
 	header pb.ResponseHeader
 }
 
-// Decode implements transport.Decoder.
 func (r *watchResponse) Decode(data []byte) error {
 	r.Header, r.header.Revision, r.Events = &r.header, 0, r.Events[:0]
 	r.WatchId, r.Created, r.Canceled, r.CompactRevision = 0, false, false, 0

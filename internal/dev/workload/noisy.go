@@ -137,7 +137,7 @@ func (r *run) runManyReads(ctx context.Context) {
 	r.runConcurrently(ctx, func(ctx context.Context, o operation, random *rand.Rand) {
 		for ctx.Err() == nil {
 			o.rank = r.ranks.drawRank(random)
-			if _, ok := o.startStep(classGet).getKey(context.WithoutCancel(ctx)); !ok {
+			if _, ok := o.startStep(classGet).executeRead(context.WithoutCancel(ctx)); !ok {
 				sleepFor(ctx, 5*retryDelay)
 			}
 		}

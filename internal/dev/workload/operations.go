@@ -8,11 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
-const (
-	minRangeSize = 4
-	rangeLimit   = 8
-)
-
 // operation is one arrival.
 type operation struct {
 	class        class
@@ -32,10 +27,8 @@ func (o operation) execute(ctx context.Context, random *rand.Rand) {
 		o.deleteKey(ctx)
 	case classLock:
 		o.cycleLock(ctx, random)
-	case classRange:
-		o.getRange(ctx)
 	default:
-		o.getKey(ctx)
+		o.executeRead(ctx)
 	}
 }
 
@@ -54,48 +47,6 @@ func (o operation) recordConflict() { o.client.getRecorder(o.class).conflictCoun
 func (o operation) startStep(class class) operation {
 	o.class, o.intendedTime = class, o.client.run.clock.getTime()
 	return o
-}
-
-func (o operation) getKey(ctx context.Context) (modRevision int64, ok bool) {
-	checker, isStale := o.client.run.checker, o.class == classStaleRead
-	before, floor := checker.getLatest(o.rank), checker.revision.Load()
-	initial := o.client.session.Load()
-	var staleFloor int64
-	if isStale && initial != nil {
-		staleFloor = initial.staleRevision.Load()
-	}
-	call := newRangeCall(checker.keys.formatKey(o.rank), nil, 0, isStale)
-	defer call.release()
-	answering, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, &call.request, call)
-	if !o.recordResult(err) {
-		return 0, false
-	}
-	revision := call.Header.GetRevision()
-	if isStale { // It may lag, but one connection never goes back.
-		if floor = 0; answering == initial {
-			floor = staleFloor
-		}
-		answering.staleRevision.raiseTo(revision)
-	}
-	checker.checkRevision(floor, revision, false)
-	return checker.checkGet(o.rank, before, call.Kvs, revision, isStale), true
-}
-
-func (o operation) getRange(ctx context.Context) {
-	checker := o.client.run.checker
-	group := newKeyGroup(o.rank, getDigitCount(checker.keyCount, minRangeSize))
-	key, end := checker.keys.formatRange(group)
-	floor := checker.revision.Load()
-	call := newRangeCall(key, end, rangeLimit, false)
-	defer call.release()
-	_, err := o.client.invoke(ctx, pb.KV_Range_FullMethodName, &call.request, call)
-	if !o.recordResult(err) {
-		return
-	}
-	checker.checkRevision(floor, call.Header.GetRevision(), false)
-	checker.checkPairs(group, call.Kvs, call.Header.GetRevision())
-	checker.checkRangeCount(group, call.Count)
-	checker.checkCount("keys in a range response", int64(len(call.Kvs)), min(call.Count, rangeLimit))
 }
 
 func (o operation) newPut(random *rand.Rand, size int) *pb.PutRequest {
@@ -118,7 +69,7 @@ func (o operation) swapKey(ctx context.Context, random *rand.Rand) {
 	r := o.client.run
 	read := o
 	read.class = classStaleRead
-	expectedRevision, ok := read.getKey(ctx)
+	expectedRevision, ok := read.executeRead(ctx)
 	if !ok {
 		return
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/dev/workload/transport"
 )
 
 const (
@@ -30,6 +32,8 @@ type run struct {
 	checker  *checker
 
 	root         *account // of the control connections
+	dialer       *transport.Dialer
+	closeDialer  func()
 	endpoints    []*endpoint
 	fleet        *fleet // nil except in ScenarioServices
 	clients      []*client
@@ -111,6 +115,11 @@ func openRun(ctx context.Context, config Config, progress io.Writer) (*run, erro
 		keys: keys, ranks: newZipf(config.KeyCount, config.Skew), checker: &checker{keys: keys, keyCount: config.KeyCount},
 		watchTargets: map[keyGroup]*watchTarget{}, draining: make(chan struct{}), root: newAccount(rootName, config.Password),
 	}
+	var err error
+	if r.dialer, err = transport.NewDialer(config.TLS, config.getBatchInterval()); err != nil {
+		return nil, err
+	}
+	r.closeDialer = sync.OnceFunc(r.dialer.Close)
 	r.backgroundContext, r.stopBackground = context.WithCancel(context.WithoutCancel(ctx))
 	for _, address := range config.Endpoints {
 		e, err := newEndpoint(config.trimScheme(address), config.TLS, r.root)
@@ -141,6 +150,7 @@ func openRun(ctx context.Context, config Config, progress io.Writer) (*run, erro
 func (r *run) close() {
 	r.stopBackground()
 	r.background.Wait()
+	r.closeDialer()
 	for _, e := range r.endpoints {
 		_ = e.control.Close()
 	}

@@ -76,7 +76,7 @@ func (r *run) alternatePutAndGet(ctx context.Context, putClass, getClass class, 
 		for ctx.Err() == nil && r.clock.getTime() < r.getMeasurementStart()+r.config.Duration {
 			o.rank = r.ranks.drawRank(random)
 			o.startStep(putClass).putKey(requestContext, random, drawSize(random))
-			o.startStep(getClass).getKey(requestContext)
+			o.startStep(getClass).executeRead(requestContext)
 		}
 	})
 }

@@ -3,7 +3,9 @@ package workload
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +20,11 @@ const (
 	progressInterval = 10 * time.Second
 	progressWatchID  = -1
 	drainInterval    = 500 * time.Millisecond
+)
+
+var (
+	errWatchEnded  = errors.New("the server has ended a watch")
+	watchResponses = sync.Pool{New: func() any { return new(watchResponse) }}
 )
 
 // streamWatches creates or resumes the client's watches on one stream and
@@ -36,51 +43,62 @@ func (c *client) streamWatches(ctx context.Context, session *session, onCreated 
 	var isCreated atomic.Bool
 	go c.sendWatchRequests(ctx, stream, startRevisions, &isCreated)
 
-	recorder := c.getRecorder(classWatch)
-	var response watchResponse
-	for pendingCount := len(c.watches); ; {
-		if stream.Receive(&response) != nil {
-			return
+	pendingCount := len(c.watches)
+	_ = stream.Consume(func(data []byte) error { // The caller opens a new stream after any error.
+		response := watchResponses.Get().(*watchResponse)
+		defer watchResponses.Put(response)
+		if err := response.Decode(data); err != nil {
+			return err
 		}
-		revision := response.Header.GetRevision()
-		if response.WatchId == progressWatchID && !response.Created {
-			for index := range c.watches {
-				c.run.checker.checkWatchProgress(&c.watches[index], revision)
-			}
-			c.watchProgress.raiseTo(revision)
-			continue
+		if !c.handleWatchResponse(response) {
+			return errWatchEnded
 		}
-		if response.WatchId < 1 || response.WatchId > int64(len(c.watches)) {
-			recorder.recordError(errorWatchCanceled)
-			return
-		}
-		w := &c.watches[response.WatchId-1]
-		switch {
-		case response.CompactRevision != 0:
-			// The history is gone, so every watch that needed it starts anew.
-			for index := range c.watches {
-				if other := &c.watches[index]; other == w || other.getStartRevision() < response.CompactRevision {
-					recorder.recordError(errorWatchCompacted)
-					*other = watch{target: other.target}
-				}
-			}
-			return
-		case response.Canceled:
-			recorder.recordError(errorWatchCanceled)
-			return
-		case response.Created:
-			if w.delivered == 0 {
-				w.delivered = revision
-			} else {
-				w.position = w.getStartRevision() - 1
-			}
+		if response.Created {
 			if pendingCount--; pendingCount == 0 {
 				isCreated.Store(true)
 				onCreated()
 			}
 		}
-		c.handleEvents(w, response.Events)
+		return nil
+	})
+}
+
+// handleWatchResponse reports whether the stream can go on.
+func (c *client) handleWatchResponse(response *watchResponse) bool {
+	revision := response.Header.GetRevision()
+	if response.WatchId == progressWatchID && !response.Created {
+		for index := range c.watches {
+			c.run.checker.checkWatchProgress(&c.watches[index], revision)
+		}
+		c.watchProgress.raiseTo(revision)
+		return true
 	}
+	recorder := c.getRecorder(classWatch)
+	if response.WatchId < 1 || response.WatchId > int64(len(c.watches)) {
+		recorder.recordError(errorWatchCanceled)
+		return false
+	}
+	w := &c.watches[response.WatchId-1]
+	switch {
+	case response.CompactRevision != 0:
+		// The history is gone, so every watch that needed it starts anew.
+		for index := range c.watches {
+			if other := &c.watches[index]; other == w || other.getStartRevision() < response.CompactRevision {
+				recorder.recordError(errorWatchCompacted)
+				*other = watch{target: other.target}
+			}
+		}
+		return false
+	case response.Canceled:
+		recorder.recordError(errorWatchCanceled)
+		return false
+	case response.Created && w.delivered == 0:
+		w.delivered = revision
+	case response.Created:
+		w.position = w.getStartRevision() - 1
+	}
+	c.handleEvents(w, response.Events)
+	return true
 }
 
 // sendWatchRequests ignores send errors, which the stream's receiver also gets.

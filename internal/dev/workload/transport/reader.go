@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"bufio"
+	"bytes"
 	"io"
 	"net/url"
 	"strconv"
@@ -14,14 +14,15 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-const readBufferSize = 32 << 10
+const frameHeaderSize = 9
 
-// reader passes the frames of one connection to its streams. It never waits for a caller or for a write.
+// reader is the netpoll.Handler that passes the frames of one connection to its streams. It never waits for a caller or for a write.
 type reader struct {
 	conn     *Conn
-	framer   *http2.Framer
 	decoder  *hpack.Decoder
 	setReady func()
+	// partial holds the start of a frame.
+	partial []byte
 	// consumedBytes have been received since the last update of the connection's window.
 	consumedBytes uint32
 	// headers describes the header block in progress.
@@ -33,11 +34,23 @@ type headers struct {
 	code, message string
 }
 
+// frameParser parses one whole frame at a time, so it never waits.
+type frameParser struct {
+	frame  bytes.Reader
+	framer *http2.Framer
+}
+
+var frameParsers = sync.Pool{New: func() any {
+	p := new(frameParser)
+	p.framer = http2.NewFramer(nil, &p.frame)
+	p.framer.SetMaxReadFrameSize(maxFrameSize)
+	p.framer.SetReuseFrames()
+	p.framer.AllowIllegalReads = true // A CONTINUATION frame may reach another parser.
+	return p
+}}
+
 func newReader(conn *Conn) *reader {
 	r := &reader{conn: conn, setReady: sync.OnceFunc(func() { close(conn.ready) })}
-	r.framer = http2.NewFramer(nil, bufio.NewReaderSize(conn.socket, readBufferSize))
-	r.framer.SetMaxReadFrameSize(maxFrameSize)
-	r.framer.SetReuseFrames()
 	r.decoder = hpack.NewDecoder(headerTableSize, func(field hpack.HeaderField) {
 		switch field.Name {
 		case "grpc-status":
@@ -50,20 +63,38 @@ func newReader(conn *Conn) *reader {
 	return r
 }
 
-func (r *reader) readFrames() {
-	for {
-		frame, err := r.framer.ReadFrame()
-		if err == nil {
-			r.conn.mutex.Lock()
-			err = r.handleFrame(frame, r.conn.streams[frame.Header().StreamID])
-			r.conn.mutex.Unlock()
+func (r *reader) ConsumeInput(data []byte) (isOpen bool) {
+	parser := frameParsers.Get().(*frameParser)
+	defer frameParsers.Put(parser)
+	c := r.conn
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	if len(r.partial) > 0 {
+		r.partial = append(r.partial, data...)
+		data = r.partial
+	}
+	for len(data) >= frameHeaderSize && !c.isClosed {
+		// The framer refuses a larger frame by its header.
+		size := frameHeaderSize + min(int(data[0])<<16|int(data[1])<<8|int(data[2]), maxFrameSize)
+		if size > len(data) {
+			break
+		}
+		parser.frame.Reset(data[:size])
+		frame, err := parser.framer.ReadFrame()
+		if data = data[size:]; err == nil {
+			err = r.handleFrame(frame, c.streams[frame.Header().StreamID])
 		}
 		if err != nil {
-			r.conn.closeWithError(err)
-			return
+			c.closeWithError(err)
 		}
 	}
+	r.partial = append(r.partial[:0], data...)
+	return !c.isClosed
 }
+
+func (*reader) PauseInput(int) {}
+
+func (r *reader) EndInput() { r.conn.lockAndClose(io.EOF) }
 
 // handleFrame gets a nil stream for a frame of the connection, or of a stream that has ended.
 func (r *reader) handleFrame(frame http2.Frame, stream *Stream) error {
@@ -93,8 +124,7 @@ func (r *reader) handleFrame(frame http2.Frame, stream *Stream) error {
 		}
 	case *http2.PingFrame:
 		if !frame.IsAck() {
-			_ = c.framer.WritePing(true, frame.Data)
-			c.flushInBackground()
+			_ = c.getWriter().WritePing(true, frame.Data)
 		}
 	case *http2.GoAwayFrame:
 		c.stopAccepting()
@@ -110,19 +140,19 @@ func (r *reader) handleFrame(frame http2.Frame, stream *Stream) error {
 func (r *reader) handleData(frame *http2.DataFrame, stream *Stream) {
 	c := r.conn
 	if r.consumedBytes += frame.Length; r.consumedBytes >= windowUpdateSize {
-		_ = c.framer.WriteWindowUpdate(0, r.consumedBytes)
+		_ = c.getWriter().WriteWindowUpdate(0, r.consumedBytes)
 		r.consumedBytes = 0
-		c.flushInBackground()
 	}
 	if stream == nil {
 		return
 	}
-	stream.input = append(stream.input, frame.Data()...)
-	stream.receivedBytes += frame.Length
+	if stream.receivedBytes += frame.Length; stream.handler != nil {
+		stream.handleInput(frame.Data())
+	} else if stream.input = append(stream.input, frame.Data()...); !stream.isUnary || stream.receivedBytes >= windowUpdateSize {
+		stream.wakeReceiver()
+	}
 	if frame.StreamEnded() {
 		c.resetStream(stream, status.Error(codes.Internal, "the response ended without trailers"))
-	} else if !stream.isUnary || stream.receivedBytes >= windowUpdateSize {
-		stream.wakeReceiver()
 	}
 }
 
@@ -149,7 +179,7 @@ func (r *reader) handleSettings(frame *http2.SettingsFrame) error {
 		case http2.SettingMaxConcurrentStreams:
 			c.maxStreamCount = setting.Val
 		case http2.SettingHeaderTableSize:
-			c.encoder.SetMaxDynamicTableSizeLimit(setting.Val)
+			c.encoder.limitTable(setting.Val)
 		case http2.SettingInitialWindowSize:
 			for _, stream := range c.streams {
 				stream.sendWindow += int(setting.Val) - c.streamSendWindow
@@ -158,8 +188,7 @@ func (r *reader) handleSettings(frame *http2.SettingsFrame) error {
 		}
 		return setting.Valid()
 	})
-	_ = c.framer.WriteSettingsAck()
-	c.flushInBackground()
+	_ = c.getWriter().WriteSettingsAck()
 	c.changed.Broadcast()
 	r.setReady()
 	return err

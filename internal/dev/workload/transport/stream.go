@@ -29,6 +29,16 @@ type Decoder interface {
 	Decode(data []byte) error
 }
 
+// Handler takes the responses of a call. Its methods run under the connection's mutex, so they neither block nor use the connection.
+type Handler interface {
+	// HandleMessage must not retain data. Its error ends the call.
+	HandleMessage(data []byte) error
+	// HandleEnd is the last call. err is nil after the status OK.
+	HandleEnd(err error)
+}
+
+var errMessageCount = status.Error(codes.Internal, "the response is not exactly one message")
+
 // Stream is one call. One goroutine may send while another receives.
 type Stream struct {
 	conn     *Conn
@@ -44,6 +54,9 @@ type Stream struct {
 	sendWindow        int
 	isRequestComplete bool
 	input             []byte
+	// handler, unless nil, has taken messageCount messages. input then holds only the start of one.
+	handler      Handler
+	messageCount int
 	// receivedBytes have been received since the last update of the stream's window.
 	receivedBytes uint32
 	// outcome is nil until the stream ends, and io.EOF after the status OK.
@@ -86,7 +99,27 @@ func (s *Stream) exchangeMessages(method string, request, response proto.Message
 	if isDecoded, err := s.decodeMessage(response); err != nil || isDecoded && len(s.unread) == 0 {
 		return err
 	}
-	return status.Error(codes.Internal, "the response is not exactly one message")
+	return errMessageCount
+}
+
+// StartCall is Call without a wait. It reports false, and sends nothing, if the request cannot be sent at once.
+func (c *Conn) StartCall(method string, deadline time.Time, request proto.Message, handler Handler, metadata ...Header) (isStarted bool) {
+	// The pooled stream only lends its buffer, because the call outlasts this function.
+	encoder := unaryStreams.Get().(*Stream)
+	defer unaryStreams.Put(encoder)
+	if encoder.encodeMessage(request) != nil {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.flushAndUnlock()
+	if c.isDone || uint32(len(c.streams)) >= c.maxStreamCount || len(encoder.encoded) > min(c.sendWindow, c.streamSendWindow) {
+		return false
+	}
+	s := &Stream{conn: c, isUnary: true, deadline: deadline, encoded: encoder.encoded, handler: handler}
+	s.writeHeaders(method, metadata)
+	s.writeMessage()
+	s.encoded = nil
+	return true
 }
 
 // OpenStream starts a streaming call, which lasts until ctx ends. deadline
@@ -125,10 +158,71 @@ func (s *Stream) Receive(message proto.Message) error {
 	}
 }
 
+// messageHandler is the Handler of Consume.
+type messageHandler func(data []byte) error
+
+func (h messageHandler) HandleMessage(data []byte) error { return h(data) }
+
+func (messageHandler) HandleEnd(error) {}
+
+// Consume replaces Receive. It passes each message to handle, as to a Handler, until the stream ends.
+func (s *Stream) Consume(handle func(data []byte) error) error {
+	c := s.conn
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.handler = messageHandler(handle)
+	for s.handleInput(nil); s.outcome == nil; c.mutex.Lock() {
+		c.flushAndUnlock()
+		<-s.wakeup
+	}
+	c.flush()
+	return s.outcome
+}
+
+// handleInput passes the messages that data completes to the handler. It needs the mutex.
+func (s *Stream) handleInput(data []byte) {
+	if len(s.input) > 0 {
+		s.input = append(s.input, data...)
+		data = s.input
+	}
+	for rest := data; ; s.messageCount++ {
+		message, err := cutMessage(&rest)
+		if message != nil {
+			err = s.handler.HandleMessage(message)
+		}
+		if err != nil {
+			s.conn.resetStream(s, status.Errorf(codes.Internal, "handle the response: %v", err))
+			return
+		}
+		if message == nil {
+			if len(rest) < len(data) || len(s.input) == 0 {
+				s.input = append(s.input[:0], rest...)
+			}
+			s.replenishWindow()
+			return
+		}
+	}
+}
+
+// cutMessage removes the first message from input, and returns nil if that is incomplete.
+func cutMessage(input *[]byte) (message []byte, err error) {
+	data := *input
+	if len(data) < messagePrefixSize {
+		return nil, nil
+	}
+	if data[0] != 0 {
+		return nil, status.Error(codes.Internal, "the response is compressed")
+	}
+	if end := messagePrefixSize + int(binary.BigEndian.Uint32(data[1:])); len(data) >= end {
+		message, *input = data[messagePrefixSize:end], data[end:]
+	}
+	return message, nil
+}
+
 func (s *Stream) cancelWith(ctx context.Context) (stop func() bool) {
 	return context.AfterFunc(ctx, func() {
 		s.conn.mutex.Lock()
-		defer s.conn.mutex.Unlock()
+		defer s.conn.flushAndUnlock()
 		s.conn.resetStream(s, status.FromContextError(ctx.Err()).Err())
 	})
 }
@@ -144,23 +238,16 @@ func (s *Stream) encodeMessage(message proto.Message) (err error) {
 
 // decodeMessage reports false if unread holds no whole message.
 func (s *Stream) decodeMessage(message proto.Message) (bool, error) {
-	if len(s.unread) < messagePrefixSize {
-		return false, nil
+	data, err := cutMessage(&s.unread)
+	if data == nil {
+		return false, err
 	}
-	if s.unread[0] != 0 {
-		return false, status.Error(codes.Internal, "the response is compressed")
-	}
-	end := messagePrefixSize + int(binary.BigEndian.Uint32(s.unread[1:]))
-	if len(s.unread) < end {
-		return false, nil
-	}
-	var err error
 	if decoder, ok := message.(Decoder); ok {
-		err = decoder.Decode(s.unread[messagePrefixSize:end])
+		err = decoder.Decode(data)
 	} else {
-		err = proto.Unmarshal(s.unread[messagePrefixSize:end], message)
+		err = proto.Unmarshal(data, message)
 	}
-	if s.unread = s.unread[end:]; err != nil {
+	if err != nil {
 		return false, status.Errorf(codes.Internal, "decode the response: %v", err)
 	}
 	return true, nil
@@ -187,13 +274,9 @@ func (s *Stream) writeHeaders(method string, metadata []Header) {
 		c.stopAccepting()
 	}
 
-	c.headerBlock.Reset()
-	writeField := func(name, value string) {
-		if value != "" {
-			_ = c.encoder.WriteField(Header{Name: name, Value: value})
-		}
-	}
-	writeField(":method", "POST")
+	w := c.getWriter()
+	block := c.encoder.startBlock(w.headerBlock[:0])
+	writeField := func(name, value string) { block = c.encoder.appendField(block, name, value) }
 	writeField(":scheme", c.scheme)
 	writeField(":path", method)
 	writeField(":authority", c.authority)
@@ -207,11 +290,12 @@ func (s *Stream) writeHeaders(method string, metadata []Header) {
 	for _, header := range metadata {
 		writeField(header.Name, header.Value)
 	}
-	block := &c.headerBlock
-	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, EndHeaders: block.Len() <= maxFrameSize, BlockFragment: block.Next(maxFrameSize)})
-	for block.Len() > 0 {
-		isLast := block.Len() <= maxFrameSize
-		_ = c.framer.WriteContinuation(s.id, isLast, block.Next(maxFrameSize))
+	w.headerBlock = block
+	size := min(len(block), maxFrameSize)
+	_ = w.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, EndHeaders: size == len(block), BlockFragment: block[:size]})
+	for block = block[size:]; len(block) > 0; block = block[size:] {
+		size = min(len(block), maxFrameSize)
+		_ = w.WriteContinuation(s.id, size == len(block), block[:size])
 	}
 }
 
@@ -229,12 +313,13 @@ func (s *Stream) writeMessage() {
 	for remaining := s.encoded; len(remaining) > 0 && s.outcome == nil; {
 		size := min(len(remaining), maxFrameSize, s.sendWindow, c.sendWindow)
 		if size <= 0 {
-			c.flushInBackground()
-			c.changed.Wait()
+			if c.flush(); s.outcome == nil {
+				c.changed.Wait()
+			}
 			continue
 		}
 		s.isRequestComplete = s.isUnary && size == len(remaining)
-		_ = c.framer.WriteData(s.id, s.isRequestComplete, remaining[:size])
+		_ = c.getWriter().WriteData(s.id, s.isRequestComplete, remaining[:size])
 		remaining, s.sendWindow, c.sendWindow = remaining[size:], s.sendWindow-size, c.sendWindow-size
 	}
 }
@@ -245,7 +330,7 @@ func (s *Stream) writeMessage() {
 func (s *Stream) takeInput() error {
 	c := s.conn
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.flushAndUnlock()
 	for len(s.input) == 0 && s.outcome == nil {
 		c.mutex.Unlock()
 		<-s.wakeup
@@ -260,16 +345,29 @@ func (s *Stream) takeInput() error {
 		s.taken = append(s.taken, s.input...)
 	}
 	s.unread, s.input = s.taken, s.input[:0]
-	if s.receivedBytes >= windowUpdateSize && s.outcome == nil {
-		_ = c.framer.WriteWindowUpdate(s.id, s.receivedBytes)
-		s.receivedBytes = 0
-		c.flushInBackground()
-	}
+	s.replenishWindow()
 	return s.outcome
 }
 
-func (s *Stream) wakeReceiver() {
-	wakeup.Notify(s.wakeup)
+// replenishWindow needs the mutex.
+func (s *Stream) replenishWindow() {
+	if s.receivedBytes >= windowUpdateSize && s.outcome == nil {
+		_ = s.conn.getWriter().WriteWindowUpdate(s.id, s.receivedBytes)
+		s.receivedBytes = 0
+	}
+}
+
+func (s *Stream) wakeReceiver() { wakeup.Notify(s.wakeup) }
+
+// getHandlerResult returns the argument of HandleEnd.
+func (s *Stream) getHandlerResult() error {
+	switch {
+	case !errors.Is(s.outcome, io.EOF):
+		return s.outcome
+	case s.isUnary && (s.messageCount != 1 || len(s.input) > 0):
+		return errMessageCount
+	}
+	return nil
 }
 
 // endStream needs the mutex. The first outcome stays.
@@ -277,7 +375,9 @@ func (c *Conn) endStream(s *Stream, outcome error) {
 	if s.outcome == nil {
 		s.outcome = outcome
 		delete(c.streams, s.id)
-		s.wakeReceiver()
+		if s.wakeReceiver(); s.handler != nil {
+			s.handler.HandleEnd(s.getHandlerResult())
+		}
 		c.changed.Broadcast()
 	}
 }
@@ -285,8 +385,7 @@ func (c *Conn) endStream(s *Stream, outcome error) {
 // resetStream is endStream for a stream that the server may still consider open.
 func (c *Conn) resetStream(s *Stream, outcome error) {
 	if s.outcome == nil && s.id != 0 {
-		_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeCancel)
-		c.flushInBackground()
+		_ = c.getWriter().WriteRSTStream(s.id, http2.ErrCodeCancel)
 	}
 	c.endStream(s, outcome)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync"
@@ -14,13 +15,38 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 const testMethod = "/test/Echo"
+
+func newDialer(t *testing.T) *Dialer {
+	dialer, err := NewDialer(nil, 0)
+	require.NoError(t, err)
+	t.Cleanup(dialer.Close)
+	return dialer
+}
+
+// resultHandler collects the messages of a call.
+type resultHandler struct {
+	message pb.PutRequest
+	result  chan error
+}
+
+func (h *resultHandler) HandleMessage(data []byte) error { return proto.Unmarshal(data, &h.message) }
+
+func (h *resultHandler) HandleEnd(err error) { h.result <- err }
+
+func startCall(t *testing.T, conn *Conn, deadline time.Time, request *pb.PutRequest) *resultHandler {
+	handler := &resultHandler{result: make(chan error, 1)}
+	require.True(t, conn.StartCall(testMethod, deadline, request, handler))
+	return handler
+}
 
 // startServer returns a connection to grpc-go's server, which passes every call to handle.
 func startServer(t *testing.T, handle func(grpc.ServerStream) error, options ...grpc.ServerOption) (*Conn, *grpc.Server) {
@@ -30,7 +56,7 @@ func startServer(t *testing.T, handle func(grpc.ServerStream) error, options ...
 		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return handle(stream) }))...)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	conn, err := Dial(t.Context(), listener.Addr().String(), nil)
+	conn, err := newDialer(t).Dial(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
 	t.Cleanup(conn.Close)
 	return conn, server
@@ -98,6 +124,74 @@ func TestStreamKeepsMessagesInOrder(t *testing.T) {
 	assert.Equal(t, codes.Canceled, status.Code(stream.Send(&response)))
 }
 
+func TestStartedCallEndsInItsHandler(t *testing.T) {
+	t.Parallel()
+	conn, _ := startServer(t, func(stream grpc.ServerStream) error {
+		var request pb.PutRequest
+		if err := stream.RecvMsg(&request); err != nil || request.Lease < 0 {
+			<-stream.Context().Done()
+			return stream.Context().Err()
+		}
+		return stream.SendMsg(newMessage(int(request.Lease)))
+	}, grpc.MaxConcurrentStreams(2), grpc.StaticStreamWindowSize(1<<16))
+	for index := range 14 {
+		handler := startCall(t, conn, getDeadline(), &pb.PutRequest{Lease: int64(index)})
+		require.NoError(t, <-handler.result)
+		require.True(t, bytes.Equal(newMessage(index).Value, handler.message.Value), "response %d", index)
+	}
+	unanswered := &pb.PutRequest{Lease: -1}
+	assert.False(t, conn.StartCall(testMethod, getDeadline(), &pb.PutRequest{Value: make([]byte, 1<<16)}, nil), "beyond the window")
+	assert.Equal(t, codes.DeadlineExceeded, status.Code(<-startCall(t, conn, time.Now().Add(50*time.Millisecond), unanswered).result))
+	startCall(t, conn, getDeadline(), unanswered)
+	last := startCall(t, conn, getDeadline(), unanswered)
+	assert.False(t, conn.StartCall(testMethod, getDeadline(), unanswered, nil), "beyond the limit of streams")
+	conn.Close()
+	assert.Equal(t, codes.Unavailable, status.Code(<-last.result))
+}
+
+func TestConsumeTakesEachMessageUntilItsHandlerFails(t *testing.T) {
+	t.Parallel()
+	const messageCount = 30
+	conn, _ := startServer(t, echoMessages)
+	stream, err := conn.OpenStream(t.Context(), testMethod, getDeadline())
+	require.NoError(t, err)
+	go func() {
+		for index := 0; stream.Send(newMessage(index)) == nil; index++ {
+			continue
+		}
+	}()
+	receivedCount := 0
+	err = stream.Consume(func(data []byte) error {
+		var response pb.PutRequest
+		assert.NoError(t, proto.Unmarshal(data, &response))
+		assert.True(t, bytes.Equal(newMessage(receivedCount).Value, response.Value), "response %d", receivedCount)
+		if receivedCount++; receivedCount == messageCount {
+			return io.ErrShortBuffer
+		}
+		return nil
+	})
+	assert.ErrorContains(t, err, io.ErrShortBuffer.Error())
+	assert.Equal(t, messageCount, receivedCount)
+}
+
+func TestHeaderBlocksDecodeAsTheirFields(t *testing.T) {
+	random, encoder := rand.New(rand.NewPCG(1, 2)), headerEncoder{tableBytes: headerTableSize}
+	decoder := hpack.NewDecoder(headerTableSize, nil)
+	for round := range 5000 {
+		if round%1000 == 999 {
+			encoder.limitTable(uint32(encoder.tableBytes / 4))
+		}
+		block, expected := encoder.startBlock(nil), []Header{{Name: ":method", Value: "POST"}}
+		for _, name := range []string{":path", "te", "token"} {
+			field := Header{Name: name, Value: strings.Repeat("a~"[random.IntN(2):], 1+random.IntN(3)<<random.IntN(12))}
+			block, expected = encoder.appendField(block, name, field.Value), append(expected, field)
+		}
+		actual, err := decoder.DecodeFull(block)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestMetadataAndStatusArriveIntact(t *testing.T) {
 	t.Parallel()
 	conn, _ := startServer(t, func(stream grpc.ServerStream) error {
@@ -121,15 +215,24 @@ func TestUnaryResponseNeedsExactlyOneMessage(t *testing.T) {
 			return nil
 		})
 		assert.Equal(t, codes.Internal, status.Code(callEmpty(t.Context(), conn, getDeadline())))
+		assert.ErrorIs(t, <-startCall(t, conn, getDeadline(), &pb.PutRequest{}).result, errMessageCount)
 	}
 }
 
 // connectToScript returns a connection whose server sends input, and then nothing.
-func connectToScript(input []byte) (*Conn, net.Conn) {
-	clientSide, serverSide := net.Pipe()
+func connectToScript(t *testing.T, input []byte) (*Conn, net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	conn, err := newDialer(t).openConn(t.Context(), listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(conn.Close)
+	serverSide, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = serverSide.Close() })
 	go func() { _, _ = io.Copy(io.Discard, serverSide) }()
 	go func() { _, _ = serverSide.Write(input) }()
-	return newConn(clientSide, "http", "test"), serverSide
+	return conn, serverSide
 }
 
 func TestCallsTimeOutOnSilentServer(t *testing.T) {
@@ -141,7 +244,7 @@ func TestCallsTimeOutOnSilentServer(t *testing.T) {
 	} {
 		var input bytes.Buffer
 		require.NoError(t, http2.NewFramer(&input, nil).WriteSettings(setting))
-		conn, _ := connectToScript(input.Bytes())
+		conn, _ := connectToScript(t, input.Bytes())
 		<-conn.ready
 		longResult := make(chan error)
 		go func() { longResult <- callEmpty(context.Background(), conn, time.Now().Add(time.Hour)) }()
@@ -199,7 +302,7 @@ func FuzzServerFrames(f *testing.F) {
 	_ = framer.WriteGoAway(0, http2.ErrCodeNo, nil)
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		conn, serverSide := connectToScript(nil)
+		conn, serverSide := connectToScript(t, nil)
 		stream, err := conn.OpenStream(context.Background(), testMethod, getDeadline())
 		require.NoError(t, err)
 		_, _ = serverSide.Write(input)
