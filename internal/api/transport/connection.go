@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/nilvane/tailrace/internal/api/transport/netpoll"
+	"github.com/nilvane/tailrace/internal/api/transport/streamtable"
 	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
@@ -26,9 +27,6 @@ const (
 
 	streamWindowBytes     = 256 << 10
 	connectionWindowBytes = 4 << 20
-
-	// maxIdleStreamCount is the size of a map with one group.
-	maxIdleStreamCount = 8
 
 	// drainPingTimeout limits the wait between the two GOAWAY frames of a drain.
 	drainPingTimeout = 2 * time.Second
@@ -78,11 +76,9 @@ type connection struct {
 
 	// streams holds the calls whose stream is open. callCount also includes
 	// those that have only a running handler left.
-	streams      map[uint32]*Call
+	streams      streamtable.Table[Call]
 	callCount    int
 	lastStreamID uint32
-	// hasGrownStreams is set once streams has been larger than an idle connection may keep it.
-	hasGrownStreams bool
 	// extraStreamCount is added to Config.MaxStreams.
 	extraStreamCount int
 
@@ -109,10 +105,10 @@ func newConnection(server *Server, conn net.Conn, client *budget.Client) (*conne
 	now := time.Now()
 	c := &connection{
 		server: server, socket: socket, client: client, ctx: peer.NewContext(budget.WithClient(context.Background(), client), remote),
-		phaseDeadline: now.Add(server.config.HandshakeTimeout), streams: map[uint32]*Call{},
-		writer:   writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
-		pings:    pingState{lastInputAt: now},
-		shedding: shedState{openedAt: now},
+		phaseDeadline: now.Add(server.config.HandshakeTimeout),
+		writer:        writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
+		pings:         pingState{lastInputAt: now},
+		shedding:      shedState{openedAt: now},
 	}
 	c.changed.L = &c.mutex
 	c.reader.table.maxBytes = headerTableBytes
@@ -171,7 +167,7 @@ func (c *connection) refuseNewCalls() {
 }
 
 func (c *connection) closeIfDrained() {
-	if c.phase == phaseDraining && len(c.streams) == 0 {
+	if c.phase == phaseDraining && c.streams.Len() == 0 {
 		c.phase = phaseClosing
 	}
 }
@@ -196,7 +192,7 @@ func (c *connection) close() {
 }
 
 func (c *connection) closeStreams() {
-	for _, call := range c.streams {
+	for call := range c.streams.All {
 		c.closeStream(call)
 	}
 }
@@ -204,7 +200,7 @@ func (c *connection) closeStreams() {
 // closeStream drops what call has buffered, and cancels its context.
 func (c *connection) closeStream(call *Call) {
 	call.isClosed.Store(true)
-	delete(c.streams, call.id)
+	c.streams.Remove(call.id)
 	call.input = nil
 	if call.backlog != nil {
 		call.backlog.discard()
@@ -231,7 +227,7 @@ func (c *connection) releaseCall(call *Call) {
 // resetStream reports a stream error. The stream need not be open.
 func (c *connection) resetStream(id uint32, code http2.ErrCode) {
 	c.writeUint32Frame(http2.FrameRSTStream, id, uint32(code))
-	if call := c.streams[id]; call != nil {
+	if call := c.streams.Get(id); call != nil {
 		c.closeStream(call)
 	}
 }
@@ -246,8 +242,6 @@ func (c *connection) checkTimeouts(now time.Time) {
 	}
 	if c.callCount > 0 {
 		c.client.SetCallCount(c.callCount) // Other connections may have taken or freed the memory for allowances.
-	} else if c.hasGrownStreams {
-		c.streams, c.hasGrownStreams = map[uint32]*Call{}, false
 	}
 	c.closeIfInputStalled(now)
 	c.resetStalledCalls(now)

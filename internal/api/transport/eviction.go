@@ -10,7 +10,7 @@ func IsEvicted(ctx context.Context) bool {
 }
 
 func (c *connection) markEvicted() {
-	for _, call := range c.streams {
+	for call := range c.streams.All {
 		call.isEvicted.Store(true)
 	}
 }

@@ -135,7 +135,7 @@ func (c *connection) resetStalledCalls(now time.Time) {
 	}
 	minRate := budget.MinTransferRate / max(c.waitingCallCount, 1)
 	c.waitingCallCount = 0
-	for _, call := range c.streams {
+	for call := range c.streams.All {
 		timeout, memory := c.getStallTimeout(call, inputTimeout, outputTimeout), &call.memory
 		if timeout == 0 {
 			memory.waitingSince = time.Time{}

@@ -148,7 +148,7 @@ func TestQueuedMessagesKeepTheirOwnFrames(t *testing.T) {
 	c.check(c.openStream(1, streamPath), c.WriteData(1, true, slices.Concat(addPrefix([]byte("a")), addPrefix([]byte("bc")))))
 	c.expect("HEADERS")
 	for isRunning := true; isRunning; time.Sleep(time.Millisecond) {
-		f.server.visitConnections(func(conn *connection) { isRunning = conn.streams[1].isRunning })
+		f.server.visitConnections(func(conn *connection) { isRunning = conn.streams.Get(1).isRunning })
 	}
 	c.check(c.WriteWindowUpdate(1, 100))
 	c.expect("DATA 6", "DATA 7", "status 0")

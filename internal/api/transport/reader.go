@@ -185,7 +185,7 @@ func (c *connection) handleFrame(frame http2.Frame) (ready *Call, err error) {
 	case *http2.RSTStreamFrame:
 		// HTTP/2 forbids the reset of an idle stream, but gRPC's C core sends one for
 		// a call that is canceled before its headers are written. grpc-go ignores it.
-		if call := c.streams[frame.StreamID]; call != nil {
+		if call := c.streams.Get(frame.StreamID); call != nil {
 			c.closeStream(call)
 		}
 	case *http2.PriorityFrame:
@@ -203,7 +203,7 @@ func (c *connection) findStream(id uint32) (*Call, error) {
 	if id > c.lastStreamID || id%2 == 0 {
 		return nil, errProtocol
 	}
-	return c.streams[id], nil
+	return c.streams.Get(id), nil
 }
 
 func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
@@ -225,7 +225,7 @@ func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 	}
 	if increment := window - c.initialSendWindow; increment != 0 {
 		c.initialSendWindow = window
-		for _, call := range c.streams {
+		for call := range c.streams.All {
 			if !c.growSendWindow(call, increment) {
 				return errFlowControl
 			}
@@ -274,7 +274,7 @@ func (c *connection) handleHeaderFragment(fragment []byte, isLast bool) (ready *
 
 func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error) {
 	id := headers.streamID
-	if call := c.streams[id]; call != nil {
+	if call := c.streams.Get(id); call != nil {
 		if call.isInputEnded {
 			return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeStreamClosed}
 		}
@@ -295,9 +295,8 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 		deadline: headers.deadline, usesGzip: headers.encoding == encodingGzip,
 		isInputEnded: headers.endsStream, receiveWindow: streamWindowBytes, sendWindow: c.initialSendWindow,
 	}
-	c.streams[id] = call
+	c.streams.Add(id, call)
 	c.callCount++
-	c.hasGrownStreams = c.hasGrownStreams || c.callCount > maxIdleStreamCount
 	c.client.SetCallCount(c.callCount)
 	if httpMethod := c.server.newHTTPMethod(headers); httpMethod != nil {
 		call.method = httpMethod
