@@ -13,6 +13,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/transport"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 )
@@ -181,7 +182,10 @@ func (c *asyncCall) finish(result response, err error) {
 
 // finishBlocking moves the rest of the call to its own goroutine.
 func (c asyncCall) finishBlocking(run func(context.Context) (response, error)) {
-	go func() { c.finish(run(c.Context)) }()
+	go func() {
+		scheduler.GrowStack()
+		c.finish(run(c.Context))
+	}()
 }
 
 // continuation is the part of an asyncCall that follows its wait.
@@ -265,6 +269,7 @@ type callBatch struct {
 }
 
 func (b *callBatch) runWorker() {
+	scheduler.GrowStack()
 	for index := b.nextIndex.Add(1) - 1; index < int64(len(b.calls)); index = b.nextIndex.Add(1) - 1 {
 		b.addWorkerIfNeeded()
 		if call, isTraced := b.calls[index].(tracedCall); isTraced && b.hasStages {

@@ -134,6 +134,7 @@ func (d *batchDecoder) admitBatch(batch logformat.Batch) func() error {
 		return nil
 	}
 	return func() error {
+		scheduler.GrowStack()
 		// An error matters only if the batch commits, and take reports it then.
 		if commands, err := decode(); err == nil && d.admitTxnBytes(batch.ID, estimateTxnBytes(commands)) {
 			d.machine.Prefetch(commands)

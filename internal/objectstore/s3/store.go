@@ -8,6 +8,7 @@ import (
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/storeclock"
 	"github.com/nilvane/tailrace/internal/objectstore/storehttp"
@@ -54,6 +55,7 @@ func (b *backend) OpenParent() (objectstore.Backend, string) {
 
 // sendRequest runs one request, records it and classifies its error.
 func (b *backend) sendRequest(operation storehttp.Operation, key string, request func() error) error {
+	scheduler.GrowLargeStack() // The SDK nests about 100 calls.
 	if err := b.MeasureRequest(operation, func() error { return classifyError(request()) }); err != nil {
 		b.credentials.noteRejection(err)
 		return fmt.Errorf("%s %s/%s: %w", operation, b.location, key, err)
