@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/transport/netpoll"
+	"github.com/nilvane/tailrace/internal/api/transport/streamtable"
 )
 
 const (
@@ -51,7 +52,7 @@ type Conn struct {
 	mutex sync.Mutex
 	// changed wakes the callers that wait for a send window or for room under maxStreamCount.
 	changed        sync.Cond
-	streams        map[uint32]*Stream
+	streams        streamtable.Table[Stream]
 	nextStreamID   uint32
 	maxStreamCount uint32
 	// sendWindow is the connection's, and streamSendWindow that of a new stream.
@@ -72,7 +73,7 @@ type Conn struct {
 func newConn(socket *netpoll.Socket, scheme, authority string) *Conn {
 	c := &Conn{
 		socket: socket, scheme: scheme, authority: authority, ready: make(chan struct{}), done: make(chan struct{}),
-		streams: map[uint32]*Stream{}, nextStreamID: 1, maxStreamCount: math.MaxUint32,
+		nextStreamID: 1, maxStreamCount: math.MaxUint32,
 		sendWindow: initialSendWindow, streamSendWindow: initialSendWindow, encoder: headerEncoder{tableBytes: headerTableSize},
 	}
 	c.mutex.Lock()
@@ -114,7 +115,7 @@ func (c *Conn) closeWithError(cause error) {
 	c.isClosed = true
 	c.stopAccepting()
 	c.timer.Stop()
-	for _, stream := range c.streams {
+	for stream := range c.streams.All {
 		c.endStream(stream, status.Errorf(codes.Unavailable, "connection to %s ended: %v", c.authority, cause))
 	}
 	go c.socket.Close() // It may wait for the reader, which may need the mutex.
@@ -142,7 +143,7 @@ func (c *Conn) expireCalls() {
 	defer c.flushAndUnlock()
 	now := time.Now()
 	c.timerDeadline = time.Time{}
-	for _, stream := range c.streams {
+	for stream := range c.streams.All {
 		if stream.isUnary && now.Before(stream.deadline) {
 			c.scheduleExpiry(stream.deadline)
 		} else if stream.isUnary {

@@ -82,7 +82,7 @@ func (r *reader) ConsumeInput(data []byte) (isOpen bool) {
 		parser.frame.Reset(data[:size])
 		frame, err := parser.framer.ReadFrame()
 		if data = data[size:]; err == nil {
-			err = r.handleFrame(frame, c.streams[frame.Header().StreamID])
+			err = r.handleFrame(frame, c.streams.Get(frame.Header().StreamID))
 		}
 		if err != nil {
 			c.closeWithError(err)
@@ -128,8 +128,8 @@ func (r *reader) handleFrame(frame http2.Frame, stream *Stream) error {
 		}
 	case *http2.GoAwayFrame:
 		c.stopAccepting()
-		for id, open := range c.streams {
-			if id > frame.LastStreamID {
+		for open := range c.streams.All {
+			if open.id > frame.LastStreamID {
 				c.endStream(open, ErrNotProcessed)
 			}
 		}
@@ -181,7 +181,7 @@ func (r *reader) handleSettings(frame *http2.SettingsFrame) error {
 		case http2.SettingHeaderTableSize:
 			c.encoder.limitTable(setting.Val)
 		case http2.SettingInitialWindowSize:
-			for _, stream := range c.streams {
+			for stream := range c.streams.All {
 				stream.sendWindow += int(setting.Val) - c.streamSendWindow
 			}
 			c.streamSendWindow = int(setting.Val)

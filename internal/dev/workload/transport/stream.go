@@ -112,7 +112,7 @@ func (c *Conn) StartCall(method string, deadline time.Time, request proto.Messag
 	}
 	c.mutex.Lock()
 	defer c.flushAndUnlock()
-	if c.isDone || uint32(len(c.streams)) >= c.maxStreamCount || len(encoder.encoded) > min(c.sendWindow, c.streamSendWindow) {
+	if c.isDone || uint32(c.streams.Len()) >= c.maxStreamCount || len(encoder.encoded) > min(c.sendWindow, c.streamSendWindow) {
 		return false
 	}
 	s := &Stream{conn: c, isUnary: true, deadline: deadline, encoded: encoder.encoded, handler: handler}
@@ -257,7 +257,7 @@ func (s *Stream) decodeMessage(message proto.Message) (bool, error) {
 func (s *Stream) writeHeaders(method string, metadata []Header) {
 	c := s.conn
 	timeout := time.Until(s.deadline)
-	for ; s.outcome == nil && !c.isDone && timeout > 0 && uint32(len(c.streams)) >= c.maxStreamCount; timeout = time.Until(s.deadline) {
+	for ; s.outcome == nil && !c.isDone && timeout > 0 && uint32(c.streams.Len()) >= c.maxStreamCount; timeout = time.Until(s.deadline) {
 		c.scheduleExpiry(s.deadline)
 		c.changed.Wait()
 	}
@@ -269,7 +269,8 @@ func (s *Stream) writeHeaders(method string, metadata []Header) {
 	if s.outcome != nil {
 		return
 	}
-	s.id, s.sendWindow, c.streams[c.nextStreamID] = c.nextStreamID, c.streamSendWindow, s
+	s.id, s.sendWindow = c.nextStreamID, c.streamSendWindow
+	c.streams.Add(s.id, s)
 	if c.nextStreamID += 2; c.nextStreamID > maxStreamID {
 		c.stopAccepting()
 	}
@@ -374,7 +375,7 @@ func (s *Stream) getHandlerResult() error {
 func (c *Conn) endStream(s *Stream, outcome error) {
 	if s.outcome == nil {
 		s.outcome = outcome
-		delete(c.streams, s.id)
+		c.streams.Remove(s.id)
 		if s.wakeReceiver(); s.handler != nil {
 			s.handler.HandleEnd(s.getHandlerResult())
 		}
