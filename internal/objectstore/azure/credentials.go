@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -46,6 +47,9 @@ func newAuthorizer(ctx context.Context, config accountConfig, endpoint restbacke
 	if err := endpoint.CheckEncryption(); err != nil {
 		return nil, fmt.Errorf("the Azure %w", err)
 	}
+	if err := checkIdentityVariables(); err != nil && options.Credential == nil {
+		return nil, err
+	}
 	tokens, err := storehttp.NewCredentialCache(ctx, cmp.Or(options.Logger, slog.Default()), func(ctx context.Context) (_ string, expiry time.Time, err error) {
 		credential := options.Credential
 		if credential == nil {
@@ -61,6 +65,16 @@ func newAuthorizer(ctx context.Context, config accountConfig, endpoint restbacke
 		return nil, fmt.Errorf("no Azure credentials (set AZURE_STORAGE_CONNECTION_STRING, assign a managed or workload identity, or run `az login`): %w", err)
 	}
 	return entraToken{tokens}, nil
+}
+
+// checkIdentityVariables refuses values that azidentity would send as they are, for which Entra ID names no cause.
+func checkIdentityVariables() error {
+	for _, name := range []string{"AZURE_TENANT_ID", "AZURE_CLIENT_ID", "AZURE_CLIENT_SECRET"} {
+		if value := os.Getenv(name); value != storehttp.TrimCredential(value) {
+			return fmt.Errorf("%s starts or ends with white space, a quote or a byte order mark (remove it)", name)
+		}
+	}
+	return nil
 }
 
 // entraToken authorizes requests with the access tokens of Microsoft Entra ID.

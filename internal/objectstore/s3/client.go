@@ -62,7 +62,7 @@ func Open(ctx context.Context, storeURL string, options Options) (objectstore.Ba
 	}
 	awsConfig, err := config.LoadDefaultConfig(ctx, loadOptions...)
 	if err != nil {
-		return nil, fmt.Errorf("load the AWS configuration: %w", err)
+		return nil, fmt.Errorf("load the AWS configuration: %w", explainByteOrderMark(err))
 	}
 	if err := refuseGCS(cmp.Or(options.Endpoint, aws.ToString(awss3.NewFromConfig(awsConfig).Options().BaseEndpoint)), location); err != nil {
 		return nil, err
@@ -70,16 +70,16 @@ func Open(ctx context.Context, storeURL string, options Options) (objectstore.Ba
 	if awsConfig.Region == "" {
 		return nil, errors.New("no AWS region is configured: set AWS_REGION to the bucket's region, or pass --s3-endpoint")
 	}
-	if _, err := awsConfig.Credentials.Retrieve(ctx); err != nil {
-		return nil, fmt.Errorf("no AWS credentials (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE): %w", err)
+	credentials, err := newCredentialCache(ctx, options.Credentials, loadOptions, logger)
+	if err != nil {
+		return nil, err
 	}
 
-	credentials := &reloadingCredentials{loadOptions: loadOptions, logger: logger, provider: awsConfig.Credentials}
 	httpClient := storehttp.NewClient(func(configure func(*http.Transport)) storehttp.Doer {
 		return awsConfig.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions(configure)
 	}, isStoreAnswer)
 	client := awss3.NewFromConfig(awsConfig, func(s3Options *awss3.Options) {
-		s3Options.HTTPClient, s3Options.Credentials = httpClient, credentials
+		s3Options.HTTPClient, s3Options.Credentials = httpClient, aws.CredentialsProviderFunc(credentials.Get)
 		// A hidden retry would report the caller's own PUT as a lost race.
 		s3Options.Retryer = aws.NopRetryer{}
 		s3Options.RetryMaxAttempts = 0

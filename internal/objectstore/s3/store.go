@@ -2,6 +2,7 @@
 package s3
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -27,7 +28,7 @@ type backend struct {
 	// kmsKeyID is nil unless a key is selected.
 	kmsKeyID    *string
 	httpClient  *storehttp.Client
-	credentials *reloadingCredentials
+	credentials *storehttp.CredentialCache[aws.Credentials]
 	recentPuts  *storeclock.RecentPuts
 }
 
@@ -57,7 +58,10 @@ func (b *backend) OpenParent() (objectstore.Backend, string) {
 func (b *backend) sendRequest(operation storehttp.Operation, key string, request func() error) error {
 	scheduler.GrowLargeStack() // The SDK nests about 100 calls.
 	if err := b.MeasureRequest(operation, func() error { return classifyError(request()) }); err != nil {
-		b.credentials.noteRejection(err)
+		// MinIO and others reject a credential with status 400 and codes of their own.
+		if errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrTokenRejected) || errors.Is(err, objectstore.ErrRejected) {
+			b.credentials.NoteRejection()
+		}
 		return fmt.Errorf("%s %s/%s: %w", operation, b.location, key, err)
 	}
 	return nil

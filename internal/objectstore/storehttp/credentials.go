@@ -13,7 +13,9 @@ const (
 	// credentialLoadInterval is the least time from the end of one load to the start of the next.
 	credentialLoadInterval = time.Second
 	// maxRejectionInterval bounds the time between loads while the store keeps rejecting requests, which a missing permission also causes.
-	maxRejectionInterval = 16 * time.Second
+	maxRejectionInterval = 4 * time.Second
+	// maxFailureInterval bounds the time between failed renewals.
+	maxFailureInterval = 30 * time.Second
 )
 
 // TrimCredential removes the white space, byte order mark and quotes that a pasted value may have.
@@ -22,8 +24,8 @@ func TrimCredential(text string) string { return strings.Trim(text, " \t\r\n\"'\
 // LoadFunc fetches a credential from its source. A zero expiry means that the source does not know it.
 type LoadFunc[Credential any] func(ctx context.Context) (credential Credential, expiry time.Time, err error)
 
-// CredentialCache renews a credential in the background, after half of its remaining lifetime or
-// after a rejection. At most one load runs at a time, and only an expired credential makes Get wait.
+// CredentialCache renews a credential in the background, after half of its remaining lifetime or after a rejection.
+// At most one load runs at a time. It keeps the last credential while loads fail, because only the store can judge it.
 type CredentialCache[Credential any] struct {
 	load   LoadFunc[Credential]
 	logger *slog.Logger
@@ -51,13 +53,11 @@ func NewCredentialCache[Credential any](ctx context.Context, logger *slog.Logger
 	}
 }
 
-// Get returns the current credential.
+// Get returns the current credential. It waits only for the first attempt to renew an expired one.
 func (c *CredentialCache[Credential]) Get(ctx context.Context) (credential Credential, err error) {
 	c.mutex.Lock()
-	if c.loaded == nil && c.isLoadDue() {
-		c.startLoad(ctx)
-	}
-	if loaded := c.loaded; loaded != nil && hasPassed(c.expiry) {
+	c.startDueLoad(ctx)
+	if loaded := c.loaded; loaded != nil && c.loadErr == nil && hasPassed(c.expiry) {
 		c.mutex.Unlock()
 		select {
 		case <-loaded:
@@ -67,24 +67,25 @@ func (c *CredentialCache[Credential]) Get(ctx context.Context) (credential Crede
 		c.mutex.Lock()
 	}
 	defer c.mutex.Unlock()
-	if hasPassed(c.expiry) && c.loadErr != nil {
-		return credential, fmt.Errorf("renew expired credentials: %w", c.loadErr)
-	}
 	return c.credential, nil
 }
 
-// NoteRejection makes a later Get start a load.
+// NoteRejection starts a load, now or in a later Get. It follows every denial, because
+// stores and gateways report a revoked credential and a missing permission alike.
 func (c *CredentialCache[Credential]) NoteRejection() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isRejected = true
+	c.startDueLoad(context.Background())
 }
 
 func hasPassed(deadline time.Time) bool { return !deadline.IsZero() && !time.Now().Before(deadline) }
 
-func (c *CredentialCache[Credential]) isLoadDue() bool {
+func (c *CredentialCache[Credential]) startDueLoad(ctx context.Context) {
 	elapsed := time.Since(c.lastLoadTime)
-	return elapsed >= credentialLoadInterval && (hasPassed(c.renewalTime) || c.isRejected && elapsed >= c.rejectionInterval)
+	if c.loaded == nil && elapsed >= credentialLoadInterval && (hasPassed(c.renewalTime) || c.isRejected && elapsed >= c.rejectionInterval) {
+		c.startLoad(ctx)
+	}
 }
 
 // startLoad needs exclusive access to c. The load outlives ctx, because a source may be slower than the timeout of any request.
@@ -113,10 +114,16 @@ func (c *CredentialCache[Credential]) finishLoad(credential Credential, expiry t
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.loaded, c.loadErr, c.lastLoadTime = nil, err, time.Now()
+	if hasPassed(expiry) { // The local clock is wrong, or the source is stale. Only a rejection can tell.
+		expiry = time.Time{}
+	}
 	if err == nil {
 		c.credential, c.expiry = credential, expiry
 	}
 	if c.renewalTime = c.expiry; !c.expiry.IsZero() {
 		c.renewalTime = c.lastLoadTime.Add(c.expiry.Sub(c.lastLoadTime) / 2)
+	}
+	if err != nil && !c.expiry.IsZero() {
+		c.renewalTime = c.lastLoadTime.Add(min(c.renewalTime.Sub(c.lastLoadTime), maxFailureInterval))
 	}
 }
