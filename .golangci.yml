@@ -113,7 +113,7 @@ linters:
             - pkg: github.com/nilvane/tailrace/internal/state
             - pkg: github.com/nilvane/tailrace/internal/objectstore
         back-ends-are-private:
-          files: ["$all", "!**/internal/objectstore/{azure,backends,gcs,s3}/**", "!**/internal/dev/devstore/**"]
+          files: ["$all", "!**/internal/objectstore/{azure,backends,gcs,restbackend,s3}/**", "!**/internal/dev/devstore/**"]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/objectstore/s3
               desc: open a store with backends.OpenStore, and use the interfaces of objectstore

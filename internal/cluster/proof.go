@@ -33,5 +33,5 @@ func DeleteAbandonedProofs(ctx context.Context, store retry.Store) error {
 			keys = append(keys, object.Key)
 		}
 	}
-	return store.Delete(ctx, keys...)
+	return store.DeleteGarbage(ctx, keys, nil)
 }

@@ -32,6 +32,7 @@ const (
 	// shutdownTimeout bounds each step of a graceful stop.
 	shutdownTimeout     = 5 * time.Second
 	cutOverPollInterval = 200 * time.Millisecond
+	spacePollInterval   = 5 * time.Second
 )
 
 // member holds what outlives a generation.
@@ -147,7 +148,7 @@ func (m *member) waitForStore(ctx context.Context) (move cluster.Move, err error
 			err = objectstore.CheckClock(m.store)
 		}
 		if err == nil {
-			err = selftest.Run(ctx, m.store)
+			err = selftest.RunAtStart(ctx, m.store)
 		}
 		if err == nil {
 			return move, m.confirmStoreDate(ctx)
@@ -162,9 +163,16 @@ func (m *member) waitForStore(ctx context.Context) (move cluster.Move, err error
 			}
 			continue
 		}
+		if errors.Is(err, objectstore.ErrFull) {
+			m.logger.Warn("waiting for space in the bucket", "store", m.store.Location().String(), "error", err)
+			if err := (scheduler.System{}).Sleep(ctx, spacePollInterval); err != nil {
+				return move, err
+			}
+			continue
+		}
 		if !errors.Is(err, objectstore.ErrUnavailable) || ctx.Err() != nil {
 			return move, fmt.Errorf("%s: %w", m.store.Location(), err)
 		}
-		m.logger.Warn("waiting for the object store (check --s3-endpoint and the network)", "store", m.store.Location().String(), "error", err)
+		m.logger.Warn("waiting for the object store (check its endpoint and the network)", "store", m.store.Location().String(), "error", err)
 	}
 }

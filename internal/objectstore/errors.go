@@ -27,6 +27,8 @@ var (
 var (
 	// ErrTokenRejected is worth a retry only because that may get new credentials.
 	ErrTokenRejected = errors.New("session token is expired or invalid (renew the credentials)")
+	// ErrFull reports a write that exceeds a quota or the capacity. Reads and deletions still work, and an empty write may.
+	ErrFull = errors.New("the bucket is full (raise its quota or the store's capacity; running members free what is older than the recovery window)")
 	// ErrUnavailable reports that all attempts of a request ended without a definite answer.
 	ErrUnavailable = errors.New("object store is unavailable")
 )
@@ -41,6 +43,8 @@ var (
 	ErrAccessDenied = errors.New("access denied")
 	// ErrRejected reports that the store will never accept the request, for example because its KMS key is disabled.
 	ErrRejected = errors.New("object store rejects the request")
+	// ErrTooLarge is an ErrRejected for the size of a request.
+	ErrTooLarge = fmt.Errorf("%w as too large (the store and each gateway in front of it must accept bodies of %d MiB)", ErrRejected, MaxObjectBytes>>20)
 	// ErrCopyUnsupported reports that the back end, the server or its policy does not permit Store.Copy.
 	ErrCopyUnsupported = errors.New("object store refuses a server-side copy")
 	// ErrUnsafeLifecycle reports a lifecycle rule that would take objects of the cluster away.

@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// MaxObjectBytes bounds a log entry, the largest kind of object: 8 MiB of batches, and a last batch of 2 MiB and a record of 8 MiB.
+const MaxObjectBytes = 19 << 20
+
 // ObjectInfo describes one listed object.
 type ObjectInfo struct {
 	Key          string

@@ -37,7 +37,11 @@ func newStaticAction(header http.Header, body string) action {
 }
 
 func (s *Server) prepareAction(request storeRequest) action {
-	switch bucket := s.getBucket(request.bucketName); {
+	bucket, faults := s.getBucket(request.bucketName), s.faults.Load()
+	if err := faults.checkLimits(bucket, request); err != nil {
+		return newFailedAction(err)
+	}
+	switch {
 	case request.operation == operationUnsupported:
 		return newFailedAction(errNotImplemented)
 	case request.operation == operationCreateBucket:
@@ -51,7 +55,7 @@ func (s *Server) prepareAction(request storeRequest) action {
 	case len(formatFileName(request.key)) > maxFileNameLength:
 		return newFailedAction(errKeyTooLong)
 	default:
-		return request.dialect.prepareAction(bucket, request, s.faults.Load())
+		return request.dialect.prepareAction(bucket, request, faults)
 	}
 }
 

@@ -29,6 +29,7 @@ var azureErrors = map[*storeError]struct {
 	errConflict:           {http.StatusInternalServerError, "OperationTimedOut"},
 	errSlowDown:           {http.StatusServiceUnavailable, "ServerBusy"},
 	errKeyRateLimit:       {http.StatusServiceUnavailable, "ServerBusy"},
+	errQuotaExceeded:      {http.StatusInsufficientStorage, "InsufficientStorage"},
 	errBadDigest:          {http.StatusBadRequest, "Md5Mismatch"},
 }
 

@@ -37,6 +37,8 @@ var (
 	errMalformedDelete    = newStoreError(http.StatusBadRequest, "MalformedXML", "the body must be a Delete element with at most 1000 keys")
 	errInvalidRange       = newStoreError(http.StatusRequestedRangeNotSatisfiable, "InvalidRange", "the range starts after the end of the object")
 	errMalformedRequest   = newStoreError(http.StatusBadRequest, "InvalidArgument", "the multipart body or a parameter is not valid")
+	errTooLarge           = newStoreError(http.StatusRequestEntityTooLarge, "EntityTooLarge", "injected limit of the body's size")
+	errQuotaExceeded      = newStoreError(http.StatusForbidden, "QuotaExceeded", "injected quota")
 	errNotImplemented     = newStoreError(http.StatusNotImplemented, "NotImplemented", "the development store implements only the requests that Tailrace sends")
 )
 

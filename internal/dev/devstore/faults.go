@@ -83,6 +83,12 @@ type Faults struct {
 	ConflictRate float64 `json:"conflict_rate"`
 	// ThrottleRate is the probability of status 503 for any request.
 	ThrottleRate float64 `json:"throttle_rate"`
+	// DeleteFailureRate is the probability that one key of a batch of deletions fails.
+	DeleteFailureRate float64 `json:"delete_failure_rate,omitempty"`
+	// MaxBodyBytes, unless 0, is the size above which a request gets status 413.
+	MaxBodyBytes int64 `json:"max_body_bytes,omitempty"`
+	// QuotaBytes, unless 0, refuses a write if its body and the bucket's objects together exceed it.
+	QuotaBytes int64 `json:"quota_bytes,omitempty"`
 	// DateOffset shifts the Date of responses, and the modification time of new objects.
 	DateOffset time.Duration `json:"date_offset_ns,omitempty"`
 	// BucketSettings holds documents that have no effect: S3's "lifecycle" and "versioning", GCS's "bucket" and
@@ -100,7 +106,7 @@ func (f *Faults) Validate() error {
 	if !slices.Contains([]Placement{"", PlacementSplit, PlacementBefore, PlacementAfter}, f.Placement) {
 		return fmt.Errorf("latency placement %q must be split, before or after", f.Placement)
 	}
-	for name, rate := range map[string]float64{"unknown": f.UnknownRate, "conflict": f.ConflictRate, "throttle": f.ThrottleRate} {
+	for name, rate := range map[string]float64{"unknown": f.UnknownRate, "conflict": f.ConflictRate, "throttle": f.ThrottleRate, "delete failure": f.DeleteFailureRate} {
 		if isProbability := rate >= 0 && rate <= 1; !isProbability {
 			return fmt.Errorf("%s rate %v must be from 0 to 1", name, rate)
 		}
@@ -109,6 +115,9 @@ func (f *Faults) Validate() error {
 		if !slices.Contains(UnknownOutcomes, outcome) {
 			return fmt.Errorf("unknown outcome %q must be one of %v", outcome, UnknownOutcomes)
 		}
+	}
+	if f.MaxBodyBytes < 0 || f.QuotaBytes < 0 {
+		return fmt.Errorf("maximum body size %d and quota %d must not be negative", f.MaxBodyBytes, f.QuotaBytes)
 	}
 	if f.MaxLateDelay < 0 {
 		return fmt.Errorf("maximum late delay %s must not be negative", f.MaxLateDelay)
@@ -125,6 +134,21 @@ func (f *Faults) Validate() error {
 
 func (f *Faults) isCreateOnly(request storeRequest) bool {
 	return request.operation == operationCreate && !f.IgnoresCreateOnly
+}
+
+func (f *Faults) drawDeleteFailure() bool { return rand.Float64() < f.DeleteFailureRate }
+
+// checkLimits takes the bucket of request, which may be nil.
+func (f *Faults) checkLimits(bucket *bucket, request storeRequest) error {
+	if f.MaxBodyBytes > 0 && request.ContentLength > f.MaxBodyBytes {
+		return errTooLarge
+	}
+	if f.QuotaBytes > 0 && bucket != nil && request.operation.isMutation() && request.operation != operationDelete {
+		if _, usedBytes := bucket.getUsage(); usedBytes+request.ContentLength > f.QuotaBytes {
+			return errQuotaExceeded
+		}
+	}
+	return nil
 }
 
 func (f *Faults) getOutage(request storeRequest) Failure {

@@ -40,6 +40,7 @@ var gcsErrors = map[*storeError]struct {
 	errKeyRateLimit:       {reason: "rateLimitExceeded"},
 	errSlowDown:           {reason: "backendError"},
 	errInjected:           {reason: "backendError"},
+	errQuotaExceeded:      {status: http.StatusInsufficientStorage},
 	errBadDigest:          {reason: "invalid", message: "Provided CRC32C doesn't match calculated CRC32C."},
 }
 

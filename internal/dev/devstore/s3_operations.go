@@ -34,7 +34,7 @@ func (s3Dialect) prepareAction(bucket *bucket, request storeRequest, faults *Fau
 	case request.operation == operationList:
 		return prepareList(bucket, request)
 	case request.operation == operationDelete && request.key == "":
-		return prepareBulkDelete(bucket, request)
+		return prepareBulkDelete(bucket, request, faults)
 	case request.operation == operationDelete:
 		return prepareDelete(bucket, request.key, precondition{}, http.StatusNoContent)
 	default:
@@ -102,7 +102,7 @@ func prepareList(bucket *bucket, request storeRequest) action {
 	return prepared
 }
 
-func prepareBulkDelete(bucket *bucket, request storeRequest) action {
+func prepareBulkDelete(bucket *bucket, request storeRequest, faults *Faults) action {
 	var document struct {
 		XMLName xml.Name `xml:"Delete"`
 		Keys    []string `xml:"Object>Key"`
@@ -110,19 +110,24 @@ func prepareBulkDelete(bucket *bucket, request storeRequest) action {
 	if err := xml.NewDecoder(io.LimitReader(request.Body, maxDeleteBodySize)).Decode(&document); err != nil || len(document.Keys) > maxKeysPerRequest {
 		return newFailedAction(errMalformedDelete)
 	}
+	type keyError struct{ Key, Code string }
+	var result struct {
+		XMLName xml.Name `xml:"DeleteResult"`
+		Error   []keyError
+	}
 	prepared := newAction(func() error {
 		// Concurrent directory syncs share a journal commit.
 		var group errgroup.Group
 		group.SetLimit(parallelDeleteCount)
 		for _, key := range document.Keys {
-			group.Go(func() error { return bucket.deleteObject(key, precondition{}) })
+			if faults.drawDeleteFailure() {
+				result.Error = append(result.Error, keyError{key, errInjected.Code})
+			} else {
+				group.Go(func() error { return bucket.deleteObject(key, precondition{}) })
+			}
 		}
 		return group.Wait()
 	})
-	prepared.respond = func(writer http.ResponseWriter) {
-		writeXML(writer, http.StatusOK, struct {
-			XMLName xml.Name `xml:"DeleteResult"`
-		}{})
-	}
+	prepared.respond = func(writer http.ResponseWriter) { writeXML(writer, http.StatusOK, result) }
 	return prepared
 }

@@ -19,6 +19,9 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore/storehttp"
 )
 
+// maxDeleteRate is in keys a second, for one caller. Each counts toward the 1,000 writes a second of a new bucket, which claims need.
+const maxDeleteRate = 500
+
 // GetObject implements restbackend.Driver.
 func (d *driver) GetObject(ctx context.Context, name, rangeHeader string) (*http.Response, error) {
 	request := d.newGetRequest(name)
@@ -135,6 +138,8 @@ func (d *driver) DeleteObject(ctx context.Context, name string) error {
 
 // DeleteObjects implements restbackend.Driver with a batch request, whose Authorization applies to each subrequest.
 func (d *driver) DeleteObjects(ctx context.Context, names []string) ([]error, error) {
+	pacing, cancel := context.WithTimeout(ctx, time.Duration(len(names))*time.Second/maxDeleteRate)
+	defer cancel()
 	subrequests := make([]*restbackend.Request, len(names))
 	for index, name := range names {
 		subrequests[index] = d.newDeleteRequest(name)
@@ -147,5 +152,6 @@ func (d *driver) DeleteObjects(ctx context.Context, names []string) ([]error, er
 	for index, result := range results {
 		results[index] = d.classifyObjectError(ctx, names[index], result)
 	}
+	<-pacing.Done()
 	return results, err
 }

@@ -25,6 +25,9 @@ func (e *ResponseError) Error() string {
 // ClassifyStatus adds the error of package objectstore that the status means on every provider, which never says anything about
 // an object. errAccessDenied is objectstore.ErrAccessDenied with the provider's remedy.
 func (e *ResponseError) ClassifyStatus(errAccessDenied error) error {
+	if limitErr := storehttp.FindLimitError(e.Status, e.Code); limitErr != nil {
+		return e.WrapIn(limitErr)
+	}
 	switch e.Status {
 	case http.StatusUnauthorized, http.StatusForbidden:
 		return e.WrapIn(errAccessDenied)
@@ -33,7 +36,7 @@ func (e *ResponseError) ClassifyStatus(errAccessDenied error) error {
 			return e
 		}
 		return e.WrapIn(objectstore.ErrRejected)
-	case http.StatusMethodNotAllowed, http.StatusRequestEntityTooLarge, http.StatusNotImplemented:
+	case http.StatusMethodNotAllowed, http.StatusNotImplemented:
 		return e.WrapIn(objectstore.ErrRejected)
 	case http.StatusConflict:
 		return e.WrapIn(objectstore.ErrConflict)

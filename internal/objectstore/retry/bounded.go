@@ -21,10 +21,15 @@ const (
 // DoBounded repeats a small request until the store gives a definite answer, or
 // returns objectstore.ErrUnavailable after a few seconds. It uses the system clock.
 func DoBounded(ctx context.Context, request func(ctx context.Context) error) error {
+	return DoBoundedWithTimeout(ctx, BoundedAttemptTimeout, request)
+}
+
+// DoBoundedWithTimeout is DoBounded for a large request.
+func DoBoundedWithTimeout(ctx context.Context, attemptTimeout time.Duration, request func(ctx context.Context) error) error {
 	var system scheduler.System
 	var err error
 	contextErr := backoff{boundedInitialBackoff, boundedMaximumBackoff}.repeatAttempts(ctx, system, func(attemptCount int) bool {
-		attemptContext, cancel := system.WithTimeout(ctx, BoundedAttemptTimeout)
+		attemptContext, cancel := system.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		err = request(attemptContext)
 		return isDefinite(err) || attemptCount == boundedAttemptCount
@@ -53,7 +58,7 @@ func isDefinite(err error) bool {
 	for _, definite := range []error{
 		objectstore.ErrNotFound, objectstore.ErrExists, objectstore.ErrModified, objectstore.ErrNoBucket, objectstore.ErrWrongRegion,
 		objectstore.ErrAccessDenied, objectstore.ErrRejected, objectstore.ErrUnsafeLifecycle, objectstore.ErrNotDurable, objectstore.ErrUnsupportedBucket,
-		objectstore.ErrCopyUnsupported, errors.ErrUnsupported,
+		objectstore.ErrCopyUnsupported, objectstore.ErrFull, errors.ErrUnsupported,
 	} {
 		if errors.Is(err, definite) {
 			return true

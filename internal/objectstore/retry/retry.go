@@ -124,19 +124,33 @@ func (s Store) Put(ctx context.Context, key string, body []byte) error {
 	return s.Do(ctx, key, func(ctx context.Context) error { return s.Store.Put(ctx, key, body) })
 }
 
+// PutUnlessFull is Put for a task that also frees space, and so must not wait for it. It may return objectstore.ErrFull.
+func (s Store) PutUnlessFull(ctx context.Context, key string, body []byte) error {
+	return doUntilError(ctx, key, objectstore.ErrFull, s.Do, func(ctx context.Context) error { return s.Store.Put(ctx, key, body) })
+}
+
 // Copy copies an object within the store. It may also return objectstore.ErrCopyUnsupported, or ErrUnreadable
 // if the copy keeps failing while the store is available. After either, the caller must upload the content.
 func (s Store) Copy(ctx context.Context, sourceKey, targetKey string) (digest []byte, err error) {
-	var unsupported error
 	s.CountsAnyFailure = true
-	err = s.DoRead(ctx, sourceKey, func(ctx context.Context) (err error) {
+	err = doUntilError(ctx, sourceKey, objectstore.ErrCopyUnsupported, s.DoRead, func(ctx context.Context) (err error) {
 		digest, err = s.Store.Copy(ctx, sourceKey, targetKey)
-		if errors.Is(err, objectstore.ErrCopyUnsupported) {
-			unsupported, err = err, nil
+		return err
+	})
+	return digest, err
+}
+
+// doUntilError calls repeat, which is Do or DoRead, and also ends at an error that matches errFinal.
+func doUntilError(ctx context.Context, key string, errFinal error, repeat func(context.Context, string, func(context.Context) error) error, attempt func(context.Context) error) error {
+	var finalErr error
+	err := repeat(ctx, key, func(ctx context.Context) error {
+		err := attempt(ctx)
+		if errors.Is(err, errFinal) {
+			finalErr, err = err, nil
 		}
 		return err
 	})
-	return digest, cmp.Or(err, unsupported)
+	return cmp.Or(err, finalErr)
 }
 
 // List returns the first limit objects under prefix, or all if limit is 0.
@@ -175,23 +189,4 @@ func (s Store) Scan(ctx context.Context, prefix, afterKey string, visit func(obj
 		}
 		afterKey = objects[len(objects)-1].Key
 	}
-}
-
-// Delete removes the keys, in requests that each have their own timeout.
-func (s Store) Delete(ctx context.Context, keys ...string) error {
-	for len(keys) > 0 {
-		count := min(len(keys), keysPerRequest)
-		remainingKeys := keys[:count]
-		if err := s.Do(ctx, keys[0], func(ctx context.Context) error {
-			err := s.Store.Delete(ctx, remainingKeys...)
-			if partial, isPartial := errors.AsType[*objectstore.PartialDeleteError](err); isPartial {
-				remainingKeys = partial.FailedKeys
-			}
-			return err
-		}); err != nil {
-			return err
-		}
-		keys = keys[count:]
-	}
-	return nil
 }

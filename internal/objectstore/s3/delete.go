@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
@@ -19,14 +20,14 @@ import (
 
 // Delete implements objectstore.Store.
 func (b *backend) Delete(ctx context.Context, keys ...string) error {
-	for chunk := range slices.Chunk(keys, maxKeysPerRequest) {
+	return storehttp.DeleteInBatches(keys, maxKeysPerRequest, func(batch []string) error {
 		// Unlike S3, some stores answer the DELETE of a vacant key with NoSuchKey.
-		err := b.sendRequest(storehttp.OperationDelete, chunk[0], func() error { return b.deleteObjects(ctx, chunk) })
-		if err != nil && (len(chunk) > 1 || !errors.Is(err, objectstore.ErrNotFound)) {
-			return err
+		err := b.sendRequest(storehttp.OperationDelete, batch[0], func() error { return b.deleteObjects(ctx, batch) })
+		if len(batch) == 1 && errors.Is(err, objectstore.ErrNotFound) {
+			return nil
 		}
-	}
-	return nil
+		return err
+	})
 }
 
 func (b *backend) deleteObjects(ctx context.Context, keys []string) error {
@@ -44,12 +45,26 @@ func (b *backend) deleteObjects(ctx context.Context, keys []string) error {
 	if err != nil {
 		return err
 	}
-	if len(output.Errors) > 0 {
-		first := output.Errors[0]
-		return fmt.Errorf("%d of %d keys failed, first %q: %w", len(output.Errors), len(keys),
-			aws.ToString(first.Key), &smithy.GenericAPIError{Code: aws.ToString(first.Code), Message: aws.ToString(first.Message)})
+	return b.convertKeyErrors(keys, output.Errors)
+}
+
+// convertKeyErrors returns an *objectstore.PartialDeleteError, or nil. An error that names none of keys counts for all.
+func (b *backend) convertKeyErrors(keys []string, keyErrors []types.Error) error {
+	keyErrors = slices.DeleteFunc(keyErrors, func(keyError types.Error) bool { return aws.ToString(keyError.Code) == "NoSuchKey" })
+	if len(keyErrors) == 0 {
+		return nil
 	}
-	return nil
+	first := keyErrors[0]
+	partial := &objectstore.PartialDeleteError{Err: fmt.Errorf("%d of %d keys failed, first %q: %w", len(keyErrors), len(keys),
+		aws.ToString(first.Key), &smithy.GenericAPIError{Code: aws.ToString(first.Code), Message: aws.ToString(first.Message)})}
+	for _, keyError := range keyErrors {
+		key, hasPrefix := strings.CutPrefix(aws.ToString(keyError.Key), b.location.Prefix)
+		if !hasPrefix || !slices.Contains(keys, key) {
+			return partial.Err
+		}
+		partial.FailedKeys = append(partial.FailedKeys, key)
+	}
+	return partial
 }
 
 // useContentMD5 replaces the SDK's CRC-32 with the checksum that the API

@@ -13,6 +13,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/storehttp"
 )
 
 // These add the remedy on S3 to the errors of the contract.
@@ -20,7 +21,8 @@ var (
 	errNoBucket     = fmt.Errorf("%w (create it, or correct --store, --s3-endpoint or AWS_REGION)", objectstore.ErrNoBucket)
 	errAccessDenied = fmt.Errorf("%w (the AWS credentials need s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket, "+
 		"and a bucket policy may require --s3-encryption or --s3-kms-key-id)", objectstore.ErrAccessDenied)
-	errTokenRejected = fmt.Errorf("the AWS %w", objectstore.ErrTokenRejected)
+	errNotAuthenticated = fmt.Errorf("%w (the AWS access key or its secret is wrong or revoked, or a proxy changes signed headers)", objectstore.ErrAccessDenied)
+	errTokenRejected    = fmt.Errorf("the AWS %w", objectstore.ErrTokenRejected)
 )
 
 // transientBadRequestCodes have status 400, although a retry may succeed. The SDK
@@ -33,6 +35,9 @@ func classifyError(err error) error {
 		return nil
 	}
 	code, status := getErrorCode(err), getStatusCode(err)
+	if limitErr := storehttp.FindLimitError(status, code); limitErr != nil {
+		return fmt.Errorf("%w: %w", limitErr, err)
+	}
 	_, isThrottleCode := retry.DefaultThrottleErrorCodes[strings.TrimPrefix(code, "KMS.")]
 	switch {
 	// A 404 without this code may come from a proxy or a missing bucket, and
@@ -61,6 +66,8 @@ func classifyError(err error) error {
 	// The SDK signs later requests with the time of this response, so the 403 is transient.
 	case code == "RequestTimeTooSkewed":
 		return err
+	case code == "SignatureDoesNotMatch", code == "InvalidAccessKeyId":
+		return fmt.Errorf("%w: %w", errNotAuthenticated, err)
 	// DeleteObjects reports a denial for each key, with status 200.
 	case status == http.StatusForbidden, status == http.StatusUnauthorized, code == "AccessDenied":
 		return fmt.Errorf("%w: %w", errAccessDenied, err)

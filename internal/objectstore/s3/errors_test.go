@@ -25,26 +25,29 @@ func formatErrorDocument(code, message string) string {
 }
 
 func TestErrorCodesAreClassified(t *testing.T) {
-	sentinels := []error{objectstore.ErrThrottled, objectstore.ErrConflict, objectstore.ErrRejected, objectstore.ErrWrongRegion, objectstore.ErrAccessDenied}
+	sentinels := []error{objectstore.ErrThrottled, objectstore.ErrConflict, objectstore.ErrRejected, objectstore.ErrWrongRegion, objectstore.ErrAccessDenied, objectstore.ErrFull, objectstore.ErrTooLarge}
 	for code, test := range map[string]struct {
 		status   int
 		expected error
 	}{
-		"SlowDown":                     {http.StatusOK, objectstore.ErrThrottled},
-		"KMS.ThrottlingException":      {http.StatusBadRequest, objectstore.ErrThrottled},
-		"RequestLimitExceeded":         {http.StatusForbidden, objectstore.ErrThrottled},
-		"ConditionalRequestConflict":   {http.StatusConflict, objectstore.ErrConflict},
-		"KMS.DisabledException":        {http.StatusBadRequest, objectstore.ErrRejected},
-		"NotImplemented":               {http.StatusNotImplemented, objectstore.ErrRejected},
-		"AuthorizationHeaderMalformed": {http.StatusBadRequest, objectstore.ErrWrongRegion},
-		"RequestTimeout":               {http.StatusBadRequest, nil},
-		"ExpiredToken":                 {http.StatusBadRequest, nil},
+		"SlowDown":                       {http.StatusOK, objectstore.ErrThrottled},
+		"KMS.ThrottlingException":        {http.StatusBadRequest, objectstore.ErrThrottled},
+		"RequestLimitExceeded":           {http.StatusForbidden, objectstore.ErrThrottled},
+		"ConditionalRequestConflict":     {http.StatusConflict, objectstore.ErrConflict},
+		"KMS.DisabledException":          {http.StatusBadRequest, objectstore.ErrRejected},
+		"NotImplemented":                 {http.StatusNotImplemented, objectstore.ErrRejected},
+		"AuthorizationHeaderMalformed":   {http.StatusBadRequest, objectstore.ErrWrongRegion},
+		"QuotaExceeded":                  {http.StatusForbidden, objectstore.ErrFull},
+		"XMinioAdminBucketQuotaExceeded": {http.StatusBadRequest, objectstore.ErrFull},
+		"EntityTooLarge":                 {http.StatusBadRequest, objectstore.ErrTooLarge},
+		"RequestTimeout":                 {http.StatusBadRequest, nil},
+		"ExpiredToken":                   {http.StatusBadRequest, nil},
 	} {
 		store, _ := openScriptedStore(t, response{status: test.status, body: formatErrorDocument(code, "the region 'us-east-1' is wrong")})
 		err := store.Create(t.Context(), "key", nil)
 		require.Error(t, err, code)
 		for _, sentinel := range sentinels {
-			assert.Equal(t, errors.Is(sentinel, test.expected), errors.Is(err, sentinel), "%s: %v: %v", code, sentinel, err)
+			assert.Equal(t, errors.Is(test.expected, sentinel), errors.Is(err, sentinel), "%s: %v: %v", code, sentinel, err)
 		}
 	}
 	store, _ := openScriptedStore(t, response{status: http.StatusOK, body: "<DeleteResult>" + formatErrorDocument("SlowDown", "") + "</DeleteResult>"})

@@ -59,10 +59,20 @@ func Run(ctx context.Context, store objectstore.Store) error {
 	return nil
 }
 
-// RunOnBackend is Run, except that it names an unsupported type of bucket instead of the request that such a bucket rejects.
+// RunAtStart is Run with a quick check of the size of requests beside it.
+func RunAtStart(ctx context.Context, store objectstore.Store) error {
+	var group errgroup.Group
+	group.Go(func() error { return Run(ctx, store) })
+	group.Go(func() error { return checkCommonObject(ctx, store) })
+	return group.Wait()
+}
+
+// RunOnBackend is Run and CheckLargestObject. It names an unsupported type of bucket instead of the request that such a bucket rejects.
 func RunOnBackend(ctx context.Context, store objectstore.Backend) error {
 	err := Run(ctx, store)
-	if errors.Is(err, objectstore.ErrRejected) {
+	if err == nil {
+		return CheckLargestObject(ctx, store)
+	} else if errors.Is(err, objectstore.ErrRejected) {
 		ctx, cancel := context.WithTimeout(ctx, retry.BoundedAttemptTimeout)
 		defer cancel()
 		if _, settingsErr := store.CheckSettings(ctx); errors.Is(settingsErr, objectstore.ErrUnsupportedBucket) {
@@ -74,7 +84,7 @@ func RunOnBackend(ctx context.Context, store objectstore.Backend) error {
 
 // deleteKeys makes one more attempt if ctx has ended, so that an interrupted test leaves no objects.
 func deleteKeys(ctx context.Context, store objectstore.Store, keys ...string) error {
-	err := retry.DoBounded(ctx, func(ctx context.Context) error { return store.Delete(ctx, keys...) })
+	err := retry.DeleteBounded(ctx, store, keys...)
 	if err != nil && ctx.Err() != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retry.BoundedAttemptTimeout)
 		defer cancel()

@@ -75,6 +75,8 @@ func getOutcomeLabel(err error) string {
 		return "throttled"
 	case errors.Is(err, objectstore.ErrConflict):
 		return "conflict"
+	case errors.Is(err, objectstore.ErrFull):
+		return "full"
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return "canceled"
 	default:

@@ -36,6 +36,7 @@ func (f backendFixture) openThroughGateway(t *testing.T, handle func(writer http
 func (f backendFixture) checkForeignError(t *testing.T) {
 	for status, expected := range map[int]error{
 		http.StatusNotFound: nil, http.StatusConflict: nil, http.StatusInternalServerError: nil, http.StatusBadGateway: nil,
+		http.StatusRequestEntityTooLarge: objectstore.ErrTooLarge, http.StatusInsufficientStorage: objectstore.ErrFull,
 		http.StatusForbidden:       objectstore.ErrAccessDenied,
 		http.StatusTooManyRequests: objectstore.ErrThrottled, http.StatusServiceUnavailable: objectstore.ErrThrottled,
 	} {

@@ -53,7 +53,8 @@ func Run(ctx context.Context, store objectstore.Backend, options Options) (repor
 	case errors.Is(err, objectstore.ErrUnsupportedBucket):
 		report.Problems = append(report.Problems, err.Error())
 		return report, nil
-	case errors.Is(err, selftest.ErrCreateOnlyViolated), errors.Is(err, selftest.ErrStaleRead), errors.Is(err, selftest.ErrWrongListing):
+	case errors.Is(err, selftest.ErrCreateOnlyViolated), errors.Is(err, selftest.ErrStaleRead), errors.Is(err, selftest.ErrWrongListing),
+		errors.Is(err, selftest.ErrLargeObjectFailed):
 		report.Problems = append(report.Problems, err.Error())
 	case err != nil:
 		return Report{}, err

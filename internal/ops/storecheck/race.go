@@ -158,10 +158,5 @@ func (s *scratchArea) checkListing(ctx context.Context) error {
 }
 
 func (s *scratchArea) deleteKeys(ctx context.Context) error {
-	for keys := range slices.Chunk(s.keys, 100) { // Each request then fits in the timeout of Retry.
-		if err := retry.DoBounded(ctx, func(ctx context.Context) error { return s.store.Delete(ctx, keys...) }); err != nil {
-			return err
-		}
-	}
-	return nil
+	return retry.DeleteBounded(ctx, s.store, s.keys...)
 }

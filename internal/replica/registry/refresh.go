@@ -62,7 +62,7 @@ func (r *Registry) refreshRecords(ctx context.Context) error {
 		refreshed.Open()
 	}
 	// If this races with the member's return, its next heartbeat restores the record.
-	return r.store.Delete(ctx, r.findExpiredKeys(loaded, surplus)...)
+	return r.store.DeleteGarbage(ctx, r.findExpiredKeys(loaded, surplus), nil)
 }
 
 // selectObjects splits objects into those to read, and the oldest silent ones.
