@@ -31,6 +31,7 @@ type Store struct {
 	// The results of the With methods share these with the original.
 	identity      *identityChecker
 	hasReadFailed *atomic.Bool
+	space         *spaceMonitor
 }
 
 // New returns the log in bucket, with the retry policy of bucket. It sends no request.
@@ -38,8 +39,10 @@ func New(bucket retry.Store, identity cluster.Identity) *Store {
 	if identity.SegmentSize == 0 {
 		panic("logstore: identity.SegmentSize is 0")
 	}
+	space := &spaceMonitor{Store: bucket.Store, scheduler: bucket.Scheduler}
+	bucket.Store = space
 	return &Store{
-		bucket: bucket, clusterID: identity.ClusterID, segmentSize: identity.SegmentSize, firstPosition: identity.GetFirstPosition(),
+		bucket: bucket, space: space, clusterID: identity.ClusterID, segmentSize: identity.SegmentSize, firstPosition: identity.GetFirstPosition(),
 		identity: newIdentityChecker(bucket.Scheduler, bucket.Store, identity.ClusterID), hasReadFailed: new(atomic.Bool),
 	}
 }

@@ -50,22 +50,54 @@ func (c *Collector) getChecksumStore() *logstore.Store {
 	return c.logStore.WithTimeout(emptyPutTimeout).WithAnyFailureCounted()
 }
 
+// putRetirementRecords returns the segments whose records it has stored. It releases the reserve if a full bucket takes none.
+func (c *Collector) putRetirementRecords(ctx context.Context, segments []segmentObjects) (retired []segmentObjects, err error) {
+	for hasReleased := false; ; hasReleased = true {
+		refusals := make([]error, len(segments))
+		err = scheduler.ForEach(ctx, c.config.Scheduler, len(segments), putConcurrency, func(ctx context.Context, index int) (err error) {
+			refusals[index], err = c.putRetirementRecord(ctx, segments[index])
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for index, current := range segments {
+			if refusals[index] == nil {
+				retired = append(retired, current)
+			}
+		}
+		if len(retired) > 0 || hasReleased || !errors.Is(errors.Join(refusals...), objectstore.ErrFull) {
+			return retired, nil
+		} else if hadReserve, err := c.releaseReserve(ctx); err != nil || !hadReserve {
+			return nil, err
+		}
+	}
+}
+
 // putRetirementRecord retires a segment. It keeps the body of an existing record, because the entries
-// that a later collector finds may be incomplete, or be from late PUTs. isStored is false
-// if the store keeps rejecting the PUT.
-func (c *Collector) putRetirementRecord(ctx context.Context, current segmentObjects) (isStored bool, err error) {
+// that a later collector finds may be incomplete, or be from late PUTs. refusal is set
+// if the bucket is full, or the store keeps rejecting the PUT.
+func (c *Collector) putRetirementRecord(ctx context.Context, current segmentObjects) (refusal, err error) {
 	key, body := logstore.FormatRetirementKey(current.segment), current.retirementRecord
+	hasRecord := false
 	if c.config.GetEntryChecksum != nil && !current.lacksRetirementRecord {
 		if existingBody, err := c.getChecksumStore().ReadRetirementRecord(ctx, current.segment); err == nil || errors.Is(err, retry.ErrUnreadable) {
-			body = existingBody
+			body, hasRecord = existingBody, err == nil
 		} else if !errors.Is(err, objectstore.ErrNotFound) {
-			return false, err
+			return nil, err
 		}
 	}
 	failureCount := 0
 	err = c.putStore.Do(ctx, key, func(ctx context.Context) error {
 		err := c.putStore.Store.Put(ctx, key, body)
-		isStored = err == nil
+		if errors.Is(err, objectstore.ErrFull) && hasRecord {
+			err = nil
+		} else if errors.Is(err, objectstore.ErrFull) {
+			err = c.createEmptyRecord(ctx, key)
+		}
+		if refusal = err; errors.Is(err, objectstore.ErrFull) {
+			return nil // The caller may be able to free checkpoints meanwhile.
+		}
 		if errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrInternal) {
 			if failureCount++; failureCount == maxRetirementRecordFailures {
 				c.config.Logger.Warn("keeping the entries of a segment, because the store rejects its retirement record", "key", key, "error", err)
@@ -74,5 +106,13 @@ func (c *Collector) putRetirementRecord(ctx context.Context, current segmentObje
 		}
 		return err
 	})
-	return isStored, err
+	return refusal, err
+}
+
+// createEmptyRecord gives up a segment's checksums, because a full bucket may still accept an empty object.
+func (c *Collector) createEmptyRecord(ctx context.Context, key string) error {
+	if err := c.putStore.Store.Create(ctx, key, nil); !errors.Is(err, objectstore.ErrExists) {
+		return err
+	}
+	return nil
 }

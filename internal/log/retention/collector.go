@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strconv"
@@ -73,6 +74,7 @@ type Collector struct {
 	// tombstonePositions are entries of retired, pinned segments that are yet to be overwritten.
 	tombstonePositions []uint64
 	sweep              sweep
+	reserve            spaceReserve
 }
 
 // segmentObjects are the log objects of one segment that may exist.
@@ -220,18 +222,8 @@ func (c *Collector) clearSegments(ctx context.Context, segments []segmentObjects
 	if err := c.logStore.CheckIdentity(ctx); err != nil {
 		return nil, err
 	}
-	isStored := make([]bool, len(segments))
-	err = scheduler.ForEach(ctx, c.config.Scheduler, len(segments), putConcurrency, func(ctx context.Context, index int) (err error) {
-		isStored[index], err = c.putRetirementRecord(ctx, segments[index])
-		return err
-	})
-	if err != nil {
+	if retired, err = c.putRetirementRecords(ctx, segments); err != nil {
 		return nil, err
-	}
-	for index, current := range segments {
-		if isStored[index] {
-			retired = append(retired, current)
-		}
 	}
 	pinKeys, err := c.findPins(ctx, retired)
 	if err != nil {
@@ -302,6 +294,8 @@ func (c *Collector) writeTombstones(ctx context.Context) error {
 	err := c.logStore.WriteTombstones(ctx, positions)
 	if err == nil {
 		c.tombstonePositions = c.tombstonePositions[len(positions):]
+	} else if errors.Is(err, objectstore.ErrFull) {
+		c.tombstonePositions, err = nil, nil // A sweep finds them again. Waiting would keep the segments without a pin.
 	}
 	return err
 }

@@ -16,6 +16,18 @@ import (
 // If it finds a manifest damaged or a chunk missing, it reports that through log, deletes nothing
 // and returns ErrDamaged. With retry.ErrUnreadable it deletes nothing either. After nil, current's usable checkpoints were listed.
 func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Catalog) error {
+	return r.reconcileWith(ctx, log, current, r.putObject)
+}
+
+// ReconcileUnlessFull is Reconcile for a task that also truncates the log, and so must not wait
+// for space. It returns objectstore.ErrFull, and deletes nothing, if it cannot list a checkpoint.
+func (r *Repository) ReconcileUnlessFull(ctx context.Context, log Log, current catalog.Catalog) error {
+	return r.reconcileWith(ctx, log, current, func(ctx context.Context, key string, body []byte) (bool, error) {
+		return false, r.store.PutUnlessFull(ctx, key, body)
+	})
+}
+
+func (r *Repository) reconcileWith(ctx context.Context, log Log, current catalog.Catalog, writeObject objectWriter) error {
 	listedIDs, err := r.ListVerified(ctx)
 	if err != nil {
 		return err
@@ -44,7 +56,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 			return err
 		}
 		if !checkpoint.IsDamaged && !slices.Contains(listedIDs, checkpoint.ID) {
-			if err := r.writeManifest(ctx, r.putObject, FormatVerifiedKey(checkpoint.ID), manifest); err != nil {
+			if err := r.writeManifest(ctx, writeObject, FormatVerifiedKey(checkpoint.ID), manifest); err != nil {
 				return err
 			}
 		}
@@ -61,7 +73,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 	}
 
 	isFinished := func(id uint64) bool { return id <= current.LastID && id != current.Pending.ID }
-	garbageKeys, isRetained, err := r.reconcileRetained(ctx, current, isFinished)
+	garbageKeys, isRetained, err := r.reconcileRetained(ctx, current, isFinished, writeObject)
 	if err != nil {
 		return err
 	}
@@ -75,7 +87,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 			garbageKeys = append(garbageKeys, object.Key)
 		}
 	}
-	return r.store.Delete(ctx, garbageKeys...)
+	return r.store.DeleteGarbage(ctx, garbageKeys, nil)
 }
 
 // Withdraw hides checkpoint id from restores, and has it replaced. It is for a

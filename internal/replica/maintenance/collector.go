@@ -74,6 +74,7 @@ type Collector struct {
 
 // NewCollector returns a Collector that truncates the log through logCollector.
 func NewCollector(config CollectorConfig, logCollector *retention.Collector, hashes *datadir.CheckpointHashes) *Collector {
+	config.Log = spaceAwareLog{config.Log, config}
 	return &Collector{config: config, logCollector: logCollector, hashes: hashes, nextSweepTime: config.Scheduler.Now(), snapshotDates: map[uint64]int64{}}
 }
 
@@ -108,44 +109,60 @@ func (c *Collector) collectGarbage(ctx context.Context) (hasMoreWork bool, err e
 	if err := c.hashes.UpdateFrom(c.config.Log.GetCatalog(), c.config.History.GetHash); err != nil {
 		c.config.Logger.Warn("cannot save the hashes of checkpoints", "error", err)
 	}
-	if err := c.proposeAll(ctx, c.findDamageReports()); err != nil || !c.IsResponsible() {
+	if err := ignoreFull(c.proposeAll(ctx, c.findDamageReports())); err != nil || !c.IsResponsible() {
 		return false, err
 	}
 	c.config.Registry.TrackAllRecords()
 	if err := c.loadSnapshotDates(ctx); err != nil {
 		return false, err
 	}
-	if len(c.findDrops()) > 0 || c.logCollector.IsDue(c.computeFloor()) {
-		if err := c.config.Registry.Refresh(ctx); err != nil { // A member may have begun a restore.
-			return false, err
-		}
-		drops := c.findDrops()
-		if err := c.keepOnlyWindowBase(ctx, drops); err != nil {
-			return false, err
-		}
-		if err := c.proposeAll(ctx, drops); err != nil {
-			return false, err
-		}
+	err = c.proposeDrops(ctx)
+	if ignoreFull(err) != nil {
+		return false, err
 	}
-	current, isSweepDue := c.config.Log.GetCatalog(), !c.isSweeping && c.config.Scheduler.Now() >= c.nextSweepTime
+	current, isFull := c.config.Log.GetCatalog(), err != nil
+	if isFull {
+		current, c.nextSweepTime = c.assumeReleases(current), min(c.nextSweepTime, c.config.Scheduler.Now()+minimumSweepInterval)
+	}
+	isSweepDue := !c.isSweeping && c.config.Scheduler.Now() >= c.nextSweepTime
 	if isSweepDue || !slices.Equal(current.Verified, c.reconciled.Verified) || !slices.Equal(current.Retained, c.reconciled.Retained) ||
 		current.CountFinished() != c.reconciled.CountFinished() {
-		if err := c.config.Repository.Reconcile(ctx, c.config.Log, current); err != nil {
+		if err := c.config.Repository.ReconcileUnlessFull(ctx, c.config.Log, current); err == nil {
+			c.reconciled = current
+		} else if ignoreFull(err) != nil {
 			return false, err
 		}
-		c.reconciled = current
 	}
 	floor := c.computeFloor()
+	if isFull {
+		floor = limitFloorToCatalog(floor, current)
+	}
 	if c.logCollector.IsDue(floor) {
 		if err := c.logCollector.Collect(ctx, floor); err != nil {
 			return false, err
 		}
 	}
+	c.logCollector.KeepReserve(ctx, current.GetNewest().Size)
 	if isSweepDue || c.isSweeping {
 		// A sweep takes every segment below a marker for retired, and the marker may be stray.
 		err = c.continueSweep(ctx, min(current.GetNewest().Position, c.planWindow(current).Floor))
 	}
-	return c.isSweeping || c.logCollector.IsDue(floor), err
+	return c.isSweeping || c.logCollector.IsDue(floor), ignoreFull(err)
+}
+
+// proposeDrops may return objectstore.ErrFull.
+func (c *Collector) proposeDrops(ctx context.Context) error {
+	if len(c.findDrops()) == 0 && !c.logCollector.IsDue(c.computeFloor()) {
+		return nil
+	}
+	if err := c.config.Registry.Refresh(ctx); err != nil { // A member may have begun a restore.
+		return err
+	}
+	drops := c.findDrops()
+	if err := c.keepOnlyWindowBase(ctx, drops); err != nil {
+		return err
+	}
+	return c.proposeAll(ctx, drops)
 }
 
 func (c *Collector) continueSweep(ctx context.Context, floor uint64) error {
@@ -202,10 +219,15 @@ func (c *Collector) findDrops() (operations []catalog.Operation) {
 			operations = append(operations, catalog.Operation{Kind: catalog.Drop, ID: verified.ID})
 		}
 	}
+	releases := findReleases(current, plan)
+	return append(operations, releases[:min(len(releases), max(maxOperationsPerStep-len(operations), 0))]...)
+}
+
+func findReleases(current catalog.Catalog, plan catalog.WindowPlan) (operations []catalog.Operation) {
 	for index, retained := range current.Retained {
 		// The oldest one may be damaged; see keepOnlyWindowBase.
 		isSecondBase := index == 1 && plan.Needs(current.Retained[0].ID)
-		if !plan.Needs(retained.ID) && !isSecondBase && len(operations) < maxOperationsPerStep {
+		if !plan.Needs(retained.ID) && !isSecondBase {
 			operations = append(operations, catalog.Operation{Kind: catalog.Release, ID: retained.ID})
 		}
 	}
