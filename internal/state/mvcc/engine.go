@@ -24,9 +24,9 @@ const (
 
 	tableFilter = bloom.FilterPolicy(10)
 
-	// maxL0Sublevels and memtableLimits.backlogBytes are the backlogs at which writes wait.
-	maxL0Sublevels   = 40
-	backlogPollDelay = 2 * time.Millisecond
+	// Writes wait once level 0 has maxExcessSublevels more than start a compaction, or at memtableLimits.backlogBytes.
+	maxExcessSublevels = 32
+	backlogPollDelay   = 2 * time.Millisecond
 	// maxDeterministicSublevels is the backlog at which a deterministic store compacts.
 	maxDeterministicSublevels = 8
 )
@@ -68,8 +68,8 @@ type limits struct {
 	preloadStepKeys int
 	// hashTaskBuckets is the number of buckets in one task of HashKV.
 	hashTaskBuckets int
-	// compactionThreshold is twice the number of flushes that a compaction merges into the next level.
-	compactionThreshold int
+	// mergedFlushCount is the number of flushes that a compaction merges into the next level, unless memtableLimits doubles it.
+	mergedFlushCount int
 	// minRewriteAge is the age from which a blob file may be rewritten to reclaim space.
 	minRewriteAge time.Duration
 	// blobMergeDepth is the number of flushes whose values a compaction merges, at least.
@@ -78,14 +78,14 @@ type limits struct {
 
 var productionLimits = limits{
 	defaultCacheSize: DefaultCacheSize, spillBytes: 4 << 20, chunkBytes: 16 << 10, pacingBytes: 16 << 20,
-	bucketWeight: 256, trackedLeaseKeys: 4096, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 4096, minSortedRows: 256, compactionThreshold: 16,
+	bucketWeight: 256, trackedLeaseKeys: 4096, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 4096, minSortedRows: 256, mergedFlushCount: 8,
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
 	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64, mergeStepBuckets: 256, blobMergeDepth: 256,
 }
 
 var deterministicLimits = limits{
 	defaultCacheSize: 1 << 20, spillBytes: 16 << 10, chunkBytes: 256, pacingBytes: 128 << 10,
-	bucketWeight: 4, trackedLeaseKeys: 3, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4, minSortedRows: 4, compactionThreshold: 8,
+	bucketWeight: 4, trackedLeaseKeys: 3, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4, minSortedRows: 4, mergedFlushCount: 4,
 	minIndexSteps: 4, maxIndexSteps: 64, maxLogEntries: 64, fileBufferBytes: 256,
 	preloadStepKeys: 16, hashTaskBuckets: 2, maxMetadataBytes: 512 << 20, maxSkippedKeys: 3, mergeStepBuckets: 8, blobMergeDepth: 8,
 }
@@ -112,7 +112,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 		// Pebble's own stall never ends on a full disk, so paceWrites replaces it.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
-		L0CompactionThreshold:       s.limits.compactionThreshold,
+		L0CompactionThreshold:       2 * s.memtables.mergedFlushCount,
 		// A level's size includes the values that it references, so this is about 8 million rows.
 		LBaseMaxBytes:              4 << 30,
 		FlushSplitBytes:            1 << 40,
@@ -194,7 +194,7 @@ func (s *Store) paceWrites(size int) error {
 	}
 	for s.Err() == nil {
 		metrics := s.database.Metrics()
-		backlog := max(float64(metrics.MemTable.Size)/float64(s.memtables.backlogBytes), float64(metrics.Levels[0].Sublevels)/maxL0Sublevels)
+		backlog := max(float64(metrics.MemTable.Size)/float64(s.memtables.backlogBytes), float64(metrics.Levels[0].Sublevels)/float64(s.memtables.mergedFlushCount+maxExcessSublevels))
 		if backlog < 1 {
 			break
 		}

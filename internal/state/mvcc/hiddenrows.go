@@ -9,8 +9,8 @@ const (
 	minHiddenSteps = 128
 	// hiddenStepsPerFlush take about 50 ms.
 	hiddenStepsPerFlush = 512 << 10
-	// maxSublevelsForFlush is the depth of level 0 from which the writer starts no such flush.
-	maxSublevelsForFlush = maxL0Sublevels * 3 / 10
+	// maxExcessSublevelsForFlush replaces maxExcessSublevels for such a flush.
+	maxExcessSublevelsForFlush = 4
 )
 
 // hiddenRows limits how often the writer steps over removed rows.
@@ -51,7 +51,7 @@ func (s *Store) noteHiddenRows(iterator *pebble.Iterator) bool {
 	}
 	hidden.stepCount = 0
 	// A snapshot can keep the rows, and the flushes must then not fill level 0.
-	if s.database.Metrics().Levels[0].Sublevels < maxSublevelsForFlush {
+	if int(s.database.Metrics().Levels[0].Sublevels) < s.memtables.mergedFlushCount+maxExcessSublevelsForFlush {
 		var err error
 		hidden.flushed, err = s.database.AsyncFlush()
 		_ = s.fail(err) // Commit returns the failure.

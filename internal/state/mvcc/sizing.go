@@ -7,11 +7,18 @@ const (
 	maxMemtableCount = 8
 	// memtablesPerDisk keeps a flush of all memtables from filling a small disk.
 	memtablesPerDisk = 128
+	// Each compaction of level 0 rewrites the whole base level. So a store with full memtables and minDeepDiskBytes
+	// merges twice the flushes, whose superseded values take up to 0.5 GiB more meanwhile (journal/request-cost.md).
+	minDeepDiskBytes = 16 << 30
 	// loadCacheSize gives Load memtables of maxMemtableSize, and so few files. It reads nothing into the caches.
 	loadCacheSize = 2 << 30
 )
 
-type memtableLimits struct{ size, backlogBytes int64 }
+type memtableLimits struct {
+	size, backlogBytes int64
+	// mergedFlushCount is the depth of level 0 at which a compaction starts.
+	mergedFlushCount int
+}
 
 func getPebbleCacheSize(cacheSize int64) int64 {
 	return cacheSize * (100 - headCachePercent - valueCachePercent - keyListCachePercent) / 100
@@ -27,16 +34,18 @@ func GetHeapCacheSize(cacheSize int64) int64 {
 
 // selectMemtableLimits fits the memtables into Pebble's cache, to which they are charged.
 func (s *Store) selectMemtableLimits() memtableLimits {
-	size := int64(maxMemtableSize)
+	size, mergedFlushCount := int64(maxMemtableSize), s.limits.mergedFlushCount
 	if !s.options.Deterministic {
 		size = min(size, getPebbleCacheSize(s.options.CacheSize)/maxMemtableCount)
 		// A directory that Open is about to create has no usage yet.
 		if usage, err := s.options.FS.GetDiskUsage(s.options.FS.PathDir(s.options.Directory)); err == nil && usage.TotalBytes > 0 {
-			size = min(size, int64(usage.TotalBytes/memtablesPerDisk))
+			if size = min(size, int64(usage.TotalBytes/memtablesPerDisk)); size == maxMemtableSize && usage.TotalBytes >= minDeepDiskBytes {
+				mergedFlushCount *= 2
+			}
 		}
 	}
 	size = max(size, minMemtableSize)
-	return memtableLimits{size: size, backlogBytes: maxMemtableCount * size}
+	return memtableLimits{size: size, backlogBytes: maxMemtableCount * size, mergedFlushCount: mergedFlushCount}
 }
 
 // IsValueLarge reports whether the head cache knows that key's newest value
