@@ -3,8 +3,8 @@ package streamtable
 
 import "slices"
 
-// inlineCount fits a watch, a keep-alive stream and the calls of a busy service.
-const inlineCount = 8
+// inlineCount fits the calls of a busy service, and its IDs fit one cache line with count.
+const inlineCount = 14
 
 // Table maps stream IDs, which are never 0, to streams. Its first entries are part of it, because a
 // map costs each call several cache misses when thousands of connections take turns. The zero value is empty.
