@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,6 +48,12 @@ var overloadTriggers = []overloadTrigger{
 		r.setLinkRates(r.linkRate)
 	}},
 }
+
+var throttlingTrigger = overloadTrigger{"store-throttling", func(ctx context.Context, r *overloadRun) {
+	r.bucket.Faults.Throttle = 0.8
+	r.sleep(ctx, 5*time.Second)
+	r.bucket.Faults.Throttle = 0
+}}
 
 // overloadScenario is a cluster with a load that its links carry.
 type overloadScenario struct {
@@ -288,6 +295,11 @@ func TestLatencyRecoversAfterOverload(t *testing.T) {
 	}
 }
 
+func TestLatencyRecoversAfterThrottling(t *testing.T) {
+	r := runOverload(t, 1, overloadScenario{7, 20 * simlink.Mbps, 0.4e6}, throttlingTrigger, maxRecoveryTime+time.Second)
+	assert.LessOrEqual(t, r.computeRecoveryTime(), maxRecoveryTime, r.formatSeconds())
+}
+
 // BenchmarkOverload reports means over seeds in simulated time. A recovery time of 12 s means none.
 // Run it with -benchtime 1x, and with -v for the figures of each second.
 func BenchmarkOverload(b *testing.B) {
@@ -295,7 +307,7 @@ func BenchmarkOverload(b *testing.B) {
 		{3, 20 * simlink.Mbps, 0.5e6}, {7, 20 * simlink.Mbps, 0.4e6}, {21, 20 * simlink.Mbps, 0.2e6}, {7, 100 * simlink.Mbps, 2e6}, {7, 1000 * simlink.Mbps, 13.8e6},
 		{21, 100 * simlink.Mbps, 1e6}, {21, 1000 * simlink.Mbps, 13.8e6}, {35, 200 * simlink.Mbps, 1.5e6}, {35, 1000 * simlink.Mbps, 13.8e6},
 	} {
-		for _, trigger := range overloadTriggers {
+		for _, trigger := range append(slices.Clip(overloadTriggers), throttlingTrigger) {
 			b.Run(fmt.Sprint(scenario, "/", trigger.name), func(b *testing.B) {
 				sums := map[string]float64{"ns/op": 0}
 				for seed := uint64(0); b.Loop(); seed++ {

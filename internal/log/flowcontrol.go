@@ -175,6 +175,7 @@ func (p *protocol) updateFlowControl() {
 	if p.now-p.flow.sampledAt < flow.SampleInterval {
 		return
 	}
+	p.health.decaySlowdown(p.now-p.flow.sampledAt, p.now)
 	uploadDelay := p.measureUploadDelay()
 	sent := p.measureFlight()
 	if p.flow.window.IsStalled(sent.age) {

@@ -2,6 +2,7 @@ package log
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	slowTransferRate = 20 << 20
 	maxSlowdown      = 32
 	minPunctualCount = 32
+	// From throttlingTimeout after the last 503, the slowdown halves in each slowdownHalfLife.
+	throttlingTimeout = time.Second
+	slowdownHalfLife  = 400 * time.Millisecond
 	// idleSlowdownDecay applies at each heartbeat of a member that has left the races. It halves the slowdown in a second.
 	idleSlowdownDecay = 0.93
 )
@@ -68,7 +72,8 @@ type storeHealth struct {
 	raceTime latencyEstimator
 	losses   pacing.LossMeter
 	// slowdown stretches all pacing intervals after a 503. It is at least 1.
-	slowdown float64
+	slowdown    float64
+	throttledAt time.Duration
 	// isQueued means that a long latency is due to this member's links, and would lengthen the timeouts long after the queue has gone.
 	isQueued bool
 	// resumedAt is the first answer after the store was last failing. That was a stall, and no lasting rise
@@ -110,9 +115,16 @@ func (h *storeHealth) observeResponse(estimator *latencyEstimator, latency time.
 		h.slowdown = max(1, h.slowdown*0.97)
 		return true
 	case errors.Is(err, objectstore.ErrThrottled):
-		h.slowdown = min(h.slowdown*1.25, maxSlowdown)
+		h.slowdown, h.throttledAt = min(h.slowdown*1.25, maxSlowdown), now
 	}
 	return false
+}
+
+// decaySlowdown follows the end of throttling. A slowed member sends so few requests that their answers alone would take ten seconds.
+func (h *storeHealth) decaySlowdown(elapsed, now time.Duration) {
+	if h.slowdown > 1 && now-h.throttledAt > throttlingTimeout {
+		h.slowdown = max(1, h.slowdown*math.Exp2(-elapsed.Seconds()/slowdownHalfLife.Seconds()))
+	}
 }
 
 // spansStall reports whether the latency of a request says nothing of later ones, because it has waited for the end of a stall.
