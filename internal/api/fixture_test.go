@@ -176,6 +176,8 @@ func (b *localBackend) WaitRevision(_ context.Context, revision int64) error {
 	return rpctypes.ErrGRPCTimeout
 }
 
+func (b *localBackend) BypassesCongestion(*command.Command, int) bool { return false }
+
 func (b *localBackend) GetApplyProgress() replica.ApplyProgress {
 	position := b.machine.Position()
 	return replica.ApplyProgress{CommittedPosition: position + b.backlogLength.Load(), AppliedPosition: position, MemberCount: 1, BatchBytes: 1 << 20}

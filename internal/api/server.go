@@ -58,6 +58,7 @@ type Backend interface {
 	// WaitForCoverage returns once no write that State has shown can have begun after a deletion of the prefix.
 	WaitForCoverage(ctx context.Context) error
 	GetApplyProgress() replica.ApplyProgress
+	BypassesCongestion(proposal *command.Command, recordBytes int) bool
 	State() *state.Machine
 	Leases() *lease.Expirer
 	IsStoreReachable() bool

@@ -49,6 +49,9 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 			demand[admission.HeavyWrites] += returnedBytes
 			w.returnsValues, w.returnsLargeValue = true, returnedBytes > 0
 		}
+		if call.server.backend.BypassesCongestion(proposal, int(demand[admission.LogSpace])) {
+			demand[admission.LogSpace] = 0 // The release of a lock must not wait behind its connection's bulk writes.
+		}
 	}
 	w.applyCost, w.proposal.ClientAddress = demand[admission.Apply], call.server.getRecordedAddress(call.Context, proposal)
 	w.admit(demand, admission.StoreSlots, w)

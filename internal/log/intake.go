@@ -83,7 +83,7 @@ func (in *intake) addRecord(record []byte, priority Priority, now time.Duration)
 	queue, batchBytes := &in.bulk, cmp.Or(in.batchBytes, targetBatchBytes)
 	// Without a backlog all records share one batch, which keeps their order and costs less.
 	hasBacklog := in.isBulkHeld || len(queue.batches) > 1 || len(queue.batches) == 1 && in.isClosed(queue.batches[0], batchBytes, now)
-	isUrgent := hasBacklog && (priority == PriorityUrgent || priority == PriorityLimited && in.urgent.byteCount < in.bypassBytes)
+	isUrgent := hasBacklog && (priority == PriorityUrgent || priority == PriorityLimited && in.hasBypassRoom())
 	if isUrgent {
 		queue, batchBytes = &in.urgent, targetBatchBytes
 	}
@@ -102,6 +102,9 @@ func (in *intake) addRecord(record []byte, priority Priority, now time.Duration)
 	queue.byteCount += len(record)
 	return Ticket{Sequence: batch.sequence, Index: len(batch.records) - 1}, isFirst, nil
 }
+
+// hasBypassRoom requires in.mutex.
+func (in *intake) hasBypassRoom() bool { return in.urgent.byteCount < in.bypassBytes }
 
 // isClosed requires in.mutex. It also closes an old batch, because its records share one
 // deadline, and an overtaken one, because the Coverage of a sequence includes all lower ones.

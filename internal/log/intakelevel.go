@@ -9,3 +9,10 @@ func (l *Log) GetIntakeLevel() (waitingBytes, batchBytes int64) {
 	defer l.intake.mutex.Unlock()
 	return int64(l.intake.bulk.byteCount), int64(cmp.Or(l.intake.positionBytes, targetBatchBytes))
 }
+
+// HasBypassRoom reports whether a record of PriorityLimited would now bypass the window.
+func (l *Log) HasBypassRoom() bool {
+	l.intake.mutex.Lock()
+	defer l.intake.mutex.Unlock()
+	return l.intake.hasBypassRoom()
+}
