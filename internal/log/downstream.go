@@ -55,7 +55,7 @@ func (t *tree) handleFollowerReport(sender *peerState, m followerReport) {
 	case report.isInCore:
 		report.state = getCoreState(slices.Contains(report.view.coreIDs, t.group.self.ID))
 	case u.parent == nil:
-	case u.isLate() || t.window.frontier >= t.window.committed+logformat.ClaimWindow:
+	case t.isParentLate() || t.window.frontier >= t.window.committed+logformat.ClaimWindow:
 		report.state = parentDegraded
 	default:
 		report.state = u.parent.parent.report.state

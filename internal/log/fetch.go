@@ -148,6 +148,7 @@ func (p *protocol) followTail() {
 		// On a slower store the polls must overlap, or their responses would be integrity.TailTimeout apart.
 		pollAt = max(pollAt, p.confirmedAt+interval)
 	}
+	pollAt = min(pollAt, p.tailReader.lastPollAt+p.group.getStoreSampleInterval())
 	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) && p.acquireFetch(s) {
 		p.fetch(s, false)
 		p.tailReader.lastPollAt = p.now
@@ -196,7 +197,9 @@ func (p *protocol) sendFetch(s *slot, request fetchRequest) {
 }
 
 func (p *protocol) handleFetchResult(result fetchResult) {
-	p.health.observeResponse(&p.health.getLatency, result.latency, result.err, p.now)
+	if p.health.observeResponse(&p.health.getLatency, result.latency, result.err, p.now) {
+		p.group.storeDistance.ObserveRequest(result.latency)
+	}
 	if s := p.slots[result.Position]; s != nil && !result.isPrefixOnly {
 		s.downloads.remove(result.SentAt)
 	}

@@ -48,12 +48,14 @@ type peerState struct {
 	parent   parentLink
 	follower followerLink
 	flow     peerFlow
+	distance peerDistance
 }
 
 func newPeerState() *peerState {
 	return &peerState{
 		heardAt: distantPast, couldClaimAt: distantPast, referredAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast},
 		parent: parentLink{reportedAt: distantPast, askedAt: distantFuture}, flow: peerFlow{receivedAt: distantPast},
+		distance: peerDistance{queriedAt: distantPast, reportedAt: distantPast},
 	}
 }
 
@@ -96,6 +98,8 @@ type group struct {
 	// A follower's reports to its parent count as heartbeats.
 	lastHeartbeatAt, nextHeartbeatAt time.Duration
 	isStraggler                      bool
+	storeDistance                    topology.StoreDistance
+	hasRemotePeer                    bool
 }
 
 func newGroup(step *stepContext, self Peer, coreSize int) *group {
@@ -125,11 +129,12 @@ func (g *group) setPeers(peers []Peer) {
 	}
 }
 
-// updateMesh selects all peers if they fit into one core, and otherwise those that are known to be in a core.
+// updateMesh selects the peers that are known to be in a core, and all others of this region if they fit into one.
 func (g *group) updateMesh() {
 	g.mesh = make([]*peerState, 0, len(g.mesh)+1)
 	for _, peer := range g.peers {
-		if peer.isInMesh = len(g.peers) < g.coreSize || peer.hasRecentMessage(g.now) || g.now-peer.referredAt < silenceTimeout; peer.isInMesh {
+		isPresumed := len(g.peers) < g.coreSize && g.compareDistance(peer) == 0
+		if peer.isInMesh = isPresumed || peer.hasRecentMessage(g.now) || g.now-peer.referredAt < silenceTimeout; peer.isInMesh {
 			g.mesh = append(g.mesh, peer)
 		} else {
 			peer.link.via = nil

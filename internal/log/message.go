@@ -222,6 +222,8 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = readTreeMessage(r, kind)
 	case kindLinkMark, kindMarkAcknowledgement, kindQueueReport:
 		decoded = readFlowMessage(r, kind)
+	case kindDistanceQuery, kindDistanceReport:
+		decoded = readDistanceMessage(r, kind)
 	default:
 		return nil, fmt.Errorf("peer message has unknown kind %d", kind)
 	}

@@ -29,6 +29,8 @@ const (
 // may claim, and a member that hears nobody does all the work itself.
 type role struct {
 	isFollower bool
+	// isDistant is set while the core has a member in a region that is nearer to the store. This one then follows, whatever the size of the core.
+	isDistant  bool
 	leftCoreAt time.Duration
 	// A core member does not leave before stayUntil.
 	stayUntil time.Duration
@@ -102,7 +104,7 @@ func (t *tree) countGroupMembers() int {
 // leaveCoreIfSurplus runs before each heartbeat of a core member.
 func (t *tree) leaveCoreIfSurplus() {
 	core := t.listCore()
-	if t.now < t.role.stayUntil || t.host.describePace().isStalled || !topology.IsSurplus(core, t.group.coreSize) {
+	if t.now < t.role.stayUntil || t.host.describePace().isStalled || !t.isSurplus(core) {
 		return
 	}
 	// Nobody forwards a follower's messages.
@@ -126,10 +128,17 @@ func (t *tree) leaveCoreIfSurplus() {
 		peer.parent.report = parentReport{state: getCoreState(member.CanClaim), isInCore: true, view: view}
 		peer.parent.reportedAt, peer.parent.askedAt = t.now, distantFuture
 	}
-	t.role = role{isFollower: true, leftCoreAt: t.now, vacantSince: distantFuture}
+	t.role = role{isFollower: true, isDistant: t.role.isDistant, leftCoreAt: t.now, vacantSince: distantFuture}
 	t.group.clearMesh()
 	t.counters.CoreExitCount++
 	t.logger.Debug("this member follows the core of its group")
+}
+
+// isSurplus leaves no place in the core to a member that is farther from the store.
+func (t *tree) isSurplus(core []topology.Member) bool {
+	return t.role.isDistant || topology.IsSurplus(slices.DeleteFunc(slices.Clone(core), func(member topology.Member) bool {
+		return member.ID != t.group.self.ID && t.group.compareDistance(t.group.findPeer(member.ID)) > 0
+	}), t.group.coreSize)
 }
 
 func getCoreState(canClaim bool) parentState {
@@ -145,8 +154,11 @@ func (t *tree) isCoreNeeded() bool {
 	if u.parent == nil {
 		return t.isDue(u.orphanedAt + racerTimeout + t.getQueueDelay())
 	}
-	// A late member would slow the races, unless no other can claim.
-	if u.vacancyCount == 0 || !t.host.isFitToClaim() || u.isLate() && len(u.view.coreIDs) > 0 {
+	if t.group.compareDistance(u.parent) > 0 && t.host.isFitToClaim() {
+		return t.isDue(r.leftCoreAt + rejoinDelay)
+	}
+	// A late or distant member would slow the races, unless no other can claim.
+	if u.vacancyCount == 0 || !t.host.isFitToClaim() || (t.isParentLate() || r.isDistant) && len(u.view.coreIDs) > 0 {
 		r.vacantSince = distantFuture
 		return false
 	}
@@ -172,10 +184,10 @@ func (t *tree) joinCore() {
 	t.group.addContacts(u.view.coreIDs)
 	t.group.updateMesh()
 	t.group.self.proposedThrough = t.host.describePace().highestOpen
-	if t.now-t.role.leftCoreAt < rejoinDelay {
+	if t.now-t.role.leftCoreAt < rejoinDelay || u.parent != nil && t.group.compareDistance(u.parent) > 0 {
 		t.role.stayUntil = t.now + rejoinDelay
 	}
-	t.role.isFollower, t.upstream, t.group.nextHeartbeatAt = false, upstream{}, t.now
+	t.role.isFollower, t.role.isDistant, t.upstream, t.group.nextHeartbeatAt = false, false, upstream{}, t.now
 	t.reads.setProber(t.group.self.ID)
 	t.expediteOwnBatches()
 	t.counters.CoreEntryCount++

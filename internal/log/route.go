@@ -61,11 +61,11 @@ func (g *group) updateRoutes(report *linkReport) {
 }
 
 // isLate reports whether most peers find this member late. It then leaves the
-// races to them, because they would also hear late of its wins.
+// races to them, because they would also hear late of its wins. A region that is farther from the store has no vote.
 func (g *group) isLate() bool {
 	reportCount := 0
 	for _, peer := range g.members[1:] {
-		if slices.Contains(peer.link.report.lateIDs, g.self.ID) {
+		if slices.Contains(peer.link.report.lateIDs, g.self.ID) && g.compareDistance(peer) <= 0 {
 			reportCount++
 		}
 	}

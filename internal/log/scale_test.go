@@ -142,9 +142,13 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 }
 
 func reportScale(b *testing.B, scenario scaleScenario) {
+	reportMeans(b, func(seed uint64) map[string]float64 { return measureScale(b, scenario, seed) })
+}
+
+func reportMeans(b *testing.B, measure func(seed uint64) map[string]float64) {
 	sums := map[string]float64{"ns/op": 0}
 	for seed := uint64(0); b.Loop(); seed++ {
-		for unit, value := range measureScale(b, scenario, seed) {
+		for unit, value := range measure(seed) {
 			sums[unit] += value
 		}
 	}

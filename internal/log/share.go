@@ -19,6 +19,9 @@ func (p *protocol) setPeers(peers []Peer) {
 // updateGroup refreshes the view of the group and this member's role in it.
 func (p *protocol) updateGroup() {
 	p.tree.updateFollowers()
+	if p.now >= p.group.nextHeartbeatAt {
+		p.tree.updateDistances()
+	}
 	if !p.tree.isFollower() {
 		p.updateCore()
 	}
@@ -110,6 +113,8 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		p.handleUpdate(m)
 	case linkMark, markAcknowledgement, queueReport:
 		p.flow.handleMessage(sender, m)
+	case distanceQuery, distanceReport:
+		p.tree.handleDistanceMessage(sender, m)
 	case checkRequest:
 		p.checker.HandleCheckRequest(m.position, m.isConflict)
 	case probeOffer, offerReply, proofRequest, proofResponse:

@@ -54,7 +54,6 @@ type parentLink struct {
 }
 
 func (l *parentLink) observeRoundTrip(sample time.Duration) {
-	sample = min(max(sample, 1), maxRoundTripSample)
 	if l.roundTrip == 0 {
 		l.roundTrip = sample
 	}
@@ -62,9 +61,14 @@ func (l *parentLink) observeRoundTrip(sample time.Duration) {
 	l.roundTrip += (sample - l.roundTrip) / offerSmoothing
 }
 
-// isLate reports whether the parent's answers take much longer than proposals do within the core.
-func (u *upstream) isLate() bool {
-	return pacing.PeerDelay(u.parent.parent.roundTrip).IsLate(u.view.usualDelay)
+// isParentLate reports whether the parent's answers take much longer than proposals do within the core, beyond the way to its region.
+func (t *tree) isParentLate() bool {
+	parent := t.upstream.parent
+	delay := parent.parent.roundTrip
+	if t.group.compareDistance(parent) < 0 {
+		delay -= parent.distance.GetRoundTrip()
+	}
+	return pacing.PeerDelay(delay).IsLate(t.upstream.view.usualDelay)
 }
 
 // getParentState returns what peer is worth as this member's parent.
@@ -126,11 +130,10 @@ func (t *tree) updateUpstream() {
 }
 
 func (t *tree) listCandidates() {
-	u, self := &t.upstream, topology.Member{ID: t.group.self.ID, Zone: t.group.self.Zone}
-	core := t.listViewedCore()
-	u.vacancyCount = topology.CountVacancies(core, self.Zone, t.group.coreSize)
+	u, core := &t.upstream, t.listViewedCore()
+	u.vacancyCount = topology.CountVacancies(core, t.group.self.Zone, t.group.coreSize)
 	u.candidates = []*peerState{}
-	for _, id := range topology.ListParents(self, core, t.group.zoneMembers, t.getFanOut()) {
+	for _, id := range topology.ListParents(t.describeSurroundings(core), t.getFanOut()) {
 		u.candidates = append(u.candidates, t.group.findPeer(id))
 	}
 	// A degraded core member is the last resort, which keeps a store outage from sending every follower into the core.
@@ -195,7 +198,11 @@ func (t *tree) handleParentReport(sender *peerState, m parentReport) {
 	if l.askedAt == distantFuture {
 		return // A duplicate, or a referral that was sent while this member was in the core.
 	}
-	l.observeRoundTrip(t.now - m.reportSentAt)
+	sample, maxSample := t.now-m.reportSentAt, maxRoundTripSample
+	if sender.distance.ObserveRoundTrip(sample); sender.distance.IsRemote() {
+		maxSample += sender.distance.GetRoundTrip()
+	}
+	l.observeRoundTrip(min(max(sample, 1), maxSample))
 	l.report, l.reportedAt, l.askedAt, sender.committed = m, t.now, distantFuture, m.committed
 	if u := &t.upstream; sender == u.parent {
 		if m.state != parentDetached {
@@ -226,7 +233,7 @@ func (t *tree) submitBatches(hasDemand bool) {
 	}
 	// The parent sees to a batch that it has received, so one is sent again only in case it was lost.
 	isOverdue := func(batch *pooledBatch) bool {
-		timeout := pacing.ComputeBackoff(2*t.host.describePace().putHedgeDelay, batch.submissionCount) + 2*t.getQueueDelay()
+		timeout := pacing.ComputeBackoff(2*t.host.describePace().putHedgeDelay, batch.submissionCount) + 2*t.getQueueDelay() + u.parent.distance.GetRoundTrip()
 		if batch.claimCount > 0 {
 			timeout += silenceTimeout
 		}

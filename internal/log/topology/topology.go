@@ -85,28 +85,21 @@ func CountVacancies(core []Member, zone string, coreSize int) int {
 	return (maxCount - countsByZone[zone]) / 2
 }
 
-// ListParents returns the IDs of the members that self should follow, the preferred one first.
+// Surroundings are the members from which a follower selects its parent.
+type Surroundings struct {
+	// RootIDs are the core members in its zone, and OtherCoreIDs the rest of the core.
+	RootIDs, OtherCoreIDs []uint64
+	// LowerIDs are the followers in its zone with lower IDs than its own, and GatewayIDs those of other zones that spare it the way to the core.
+	LowerIDs, GatewayIDs []uint64
+}
+
+// ListParents returns the IDs of the members that a follower should follow, the preferred one first.
 //
-// The members of a zone form trees below its part of core, filled level by level in
-// order of ID. The list has the ancestors of self, other members of its zone, and last the
-// rest of the core. Every follower in it has a lower ID than self, so parents form no cycle.
-func ListParents(self Member, core, peers []Member, fanOut int) []uint64 {
-	var rootIDs, remoteIDs, lowerIDs []uint64
-	for _, member := range core {
-		if member.Zone == self.Zone {
-			rootIDs = append(rootIDs, member.ID)
-		} else {
-			remoteIDs = append(remoteIDs, member.ID)
-		}
-	}
-	for _, peer := range peers {
-		if peer.Zone == self.Zone && peer.ID < self.ID && !slices.Contains(rootIDs, peer.ID) {
-			lowerIDs = append(lowerIDs, peer.ID)
-		}
-	}
-	slices.Sort(rootIDs)
-	slices.Sort(remoteIDs)
-	slices.Sort(lowerIDs)
+// The members of a zone form trees below its part of the core, filled level by level in order of ID. The list
+// has the follower's ancestors, other members of its zone, the gateways, and last the rest of the
+// core. Every follower in it has a lower ID, so parents form no cycle.
+func ListParents(s Surroundings, fanOut int) []uint64 {
+	rootIDs, remoteIDs, lowerIDs := slices.Sorted(slices.Values(s.RootIDs)), slices.Sorted(slices.Values(s.OtherCoreIDs)), slices.Sorted(slices.Values(s.LowerIDs))
 	// In a zone without a core member the first follower is the root, so the zone still receives one copy.
 	nodeIDs, rootCount := slices.Concat(rootIDs, lowerIDs), max(len(rootIDs), 1)
 	var parentIDs []uint64
@@ -114,14 +107,19 @@ func ListParents(self Member, core, peers []Member, fanOut int) []uint64 {
 		index = computeParentIndex(index, rootCount, fanOut)
 		parentIDs = append(parentIDs, nodeIDs[index])
 	}
-	for _, ids := range [][]uint64{rootIDs, lowerIDs[max(len(lowerIDs)-spareParentCount, 0):], remoteIDs} {
+	addParents := func(ids []uint64, offset int) {
 		for index := range ids {
-			// The offset spreads the followers of a failed parent.
-			if id := ids[(index+len(nodeIDs)/rootCount)%len(ids)]; !slices.Contains(parentIDs, id) {
+			if id := ids[(index+offset)%len(ids)]; !slices.Contains(parentIDs, id) {
 				parentIDs = append(parentIDs, id)
 			}
 		}
 	}
+	// The offset spreads the followers of a failed parent.
+	offset := len(nodeIDs) / rootCount
+	addParents(rootIDs, offset)
+	addParents(lowerIDs[max(len(lowerIDs)-spareParentCount, 0):], offset)
+	addParents(slices.Sorted(slices.Values(s.GatewayIDs)), 0)
+	addParents(remoteIDs, offset)
 	return parentIDs
 }
 

@@ -65,7 +65,18 @@ func TestTreesAreBoundedAcyclicAndCrossZonesOnce(t *testing.T) {
 			if slices.Contains(core, member) {
 				continue
 			}
-			parentIDs := ListParents(member, core, members, fanOut)
+			var surroundings Surroundings
+			for _, other := range members {
+				switch isInCore, isInZone := slices.Contains(core, other), other.Zone == member.Zone; {
+				case isInCore && isInZone:
+					surroundings.RootIDs = append(surroundings.RootIDs, other.ID)
+				case isInCore:
+					surroundings.OtherCoreIDs = append(surroundings.OtherCoreIDs, other.ID)
+				case isInZone && other.ID < member.ID:
+					surroundings.LowerIDs = append(surroundings.LowerIDs, other.ID)
+				}
+			}
+			parentIDs := ListParents(surroundings, fanOut)
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(parentIDs))), len(parentIDs))
 			for index, id := range parentIDs {
 				parent := members[slices.IndexFunc(members, func(other Member) bool { return other.ID == id })]
