@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -54,7 +55,7 @@ func (failoverBuilder) ParseConfig(text json.RawMessage) (serviceconfig.LoadBala
 }
 
 func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
-	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount)}
+	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount), seed: maphash.MakeSeed()}
 	wrapped.configuredClusterIDs, wrapped.isUnrelatedCluster, wrapped.highestRevisions = map[string]uint64{}, map[uint64]bool{}, map[uint64]int64{}
 	wrapped.isNamedCluster = map[uint64]bool{}
 	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
@@ -90,6 +91,9 @@ type failoverConn struct {
 	// watchTargets has a member for each watch stream that was ended to balance the load, and is not yet open again.
 	watchTargets  chan *memberHealth
 	lastWatchMove atomic.Pointer[watchMove]
+	packingMutex  sync.Mutex
+	// seed makes the streams of one member take the same decision about a move.
+	seed maphash.Seed
 
 	mutex sync.Mutex
 	// state is the last one of endpointsharding.
@@ -202,6 +206,11 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 		selected = new(selection)
 	}
 	p.conn.callCount.Add(1)
+	if selected.isPacked {
+		// Streams that leave a member together must each see where the previous one went.
+		p.conn.packingMutex.Lock()
+		defer p.conn.packingMutex.Unlock()
+	}
 	member := p.selectMember(selected)
 	if selected.placement != nil {
 		member, selected.mayMove = selected.placement.placeStream(p, member), p.conn.newWatchMoveCondition()
@@ -258,7 +267,7 @@ func (p *failoverPicker) rankMembers(now time.Time) []healthStatus {
 }
 
 // selectMember returns the next member of the best rank. Within a rank it prefers the
-// client's zone, or any zone but that of the avoided member.
+// client's zone, or any zone but that of the avoided member, and then for a packed stream the member with the most other ones.
 func (p *failoverPicker) selectMember(selected *selection) readyMember {
 	now := time.Now()
 	statuses := p.rankMembers(now)
@@ -285,7 +294,10 @@ func (p *failoverPicker) selectMember(selected *selection) readyMember {
 		case status.rank == slowRank && selected.allowsTrial && zoneRank == 0 && member.health.takeTrial(now):
 			return member
 		}
-		if best < 0 || cmp.Or(cmp.Compare(status.rank, statuses[best].rank), cmp.Compare(zoneRank, bestZoneRank)) < 0 {
+		if !selected.isPacked {
+			status.packedCount = 0
+		}
+		if best < 0 || cmp.Or(cmp.Compare(status.rank, statuses[best].rank), cmp.Compare(zoneRank, bestZoneRank), cmp.Compare(statuses[best].packedCount, status.packedCount)) < 0 {
 			best, bestOffset, bestZoneRank = index, offset, zoneRank
 		}
 	}
@@ -306,6 +318,8 @@ type selection struct {
 	// needsDescription excludes the members that have not answered a probe, such as those of release 0.1.
 	needsDescription bool
 	isLockAttempt    bool
+	// isPacked is set for a stream that may be silent for long, so that its member needs probes.
+	isPacked bool
 	// isServerStream is set for RangeStream and Observe.
 	isServerStream bool
 	// awaitsFirstChunk is set for a RangeStream until it has received a message.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 )
@@ -25,6 +26,8 @@ const (
 	minTrialInterval   = 4
 	maxTrialInterval   = 400
 	trialBackoffFactor = 5
+	// maxPackedStreamCount streams share a member before they spread, because each member with streams needs probes.
+	maxPackedStreamCount = 16
 )
 
 // memberHealth is what this client knows of one member. It lasts as long as the connection.
@@ -57,6 +60,10 @@ type memberHealth struct {
 	// skippedCount calls have gone to other members since the last trial, at triedAt.
 	skippedCount, trialInterval int
 	triedAt                     time.Time
+	// streamFailedAt is when the member last ended a stream with an error.
+	streamFailedAt time.Time
+	// offeredAddresses is for shareOffers.
+	offeredAddresses []string
 	// streams has the function that ends each stream or long call, so that it moves.
 	streams map[*context.CancelCauseFunc]moveCondition
 }
@@ -70,6 +77,8 @@ type healthStatus struct {
 	rank int
 	// lateCount is the number of late attempts among the last 64.
 	lateCount int
+	// packedCount is the number of streams, 0 from maxPackedStreamCount, and -1 if the member has just ended one.
+	packedCount int
 	description
 }
 
@@ -107,7 +116,12 @@ func (h *memberHealth) setSilent(isSilent bool) {
 func (h *memberHealth) getStatus(now time.Time) healthStatus {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	status := healthStatus{normalRank, bits.OnesCount64(h.lateAttempts), h.description}
+	status := healthStatus{rank: normalRank, lateCount: bits.OnesCount64(h.lateAttempts), description: h.description}
+	if now.Sub(h.streamFailedAt) <= exclusionPeriod {
+		status.packedCount = -1
+	} else if len(h.streams) < maxPackedStreamCount {
+		status.packedCount = len(h.streams)
+	}
 	switch {
 	case h.isSilent || h.isUnready:
 		status.rank = unhealthyRank
@@ -207,6 +221,31 @@ func (h *memberHealth) observeFailure(now time.Time) {
 	defer h.mutex.Unlock()
 	h.failedAt = now
 	notify(h.wakeup)
+}
+
+// observeStreamFailure keeps a stream from returning to this member only because others are there.
+func (h *memberHealth) observeStreamFailure(now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.streamFailedAt = now
+}
+
+// hasPackedStreams reports whether the member's streams are few enough to move together.
+func (h *memberHealth) hasPackedStreams() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return len(h.streams) <= maxPackedStreamCount
+}
+
+// shareOffers returns the offeredAddresses of a new watch stream. One that joins packed
+// streams takes theirs, so that it decides about each move as they do.
+func (h *memberHealth) shareOffers(addresses []string) []string {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.streams) == 0 || len(h.streams) >= maxPackedStreamCount || h.offeredAddresses == nil {
+		h.offeredAddresses = addresses
+	}
+	return slices.Clone(h.offeredAddresses)
 }
 
 // observeMessage records a message of a stream, or the response to the probe of another monitor.

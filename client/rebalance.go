@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"hash/maphash"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +32,7 @@ var errRebalanced = status.Error(codes.Unavailable, "tailrace: the stream moves 
 
 // watchPlacement keeps watch streams evenly spread by reservoir sampling: a stream moves to a member with the
 // probability with which it would have chosen that one. No stream moves while the same members stay available.
+// Packed streams move together.
 type watchPlacement struct {
 	mutex  sync.Mutex
 	conn   *failoverConn
@@ -57,6 +61,7 @@ func (w *watchPlacement) placeStream(picker *failoverPicker, selected readyMembe
 			}
 		}
 	}
+	w.offeredAddresses = w.member.health.shareOffers(w.offeredAddresses)
 	return w.member
 }
 
@@ -108,7 +113,12 @@ func (w *watchPlacement) reserveTarget() bool {
 	if len(added) == 0 {
 		return false
 	}
-	if index := rand.N(len(added) + offeredCount); index < len(added) {
+	draw := rand.Uint64()
+	if w.member.health.hasPackedStreams() {
+		slices.SortFunc(added, func(a, b readyMember) int { return strings.Compare(a.address, b.address) })
+		draw = maphash.Comparable(w.conn.seed, [2]*memberHealth{w.member.health, added[0].health})
+	}
+	if index, _ := bits.Mul64(draw, uint64(len(added)+offeredCount)); index < uint64(len(added)) {
 		select {
 		case w.conn.watchTargets <- added[index].health:
 			return true

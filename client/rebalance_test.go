@@ -32,9 +32,9 @@ func startWatchStreams(t *testing.T, zone string, downtime time.Duration) (count
 			}
 		}
 	}
-	// The client probes only members with streams.
+	// The client probes only members with streams, and up to 16 share one.
 	ctx, cancel := context.WithCancel(t.Context())
-	for range members {
+	for range 16 * len(members) {
 		go keepWatching(ctx, conn)
 	}
 	countStreams(3 * time.Second)
@@ -77,5 +77,55 @@ func TestWatchStreamsReturnToOwnZone(t *testing.T) {
 func TestWatchStreamStaysIfItsRevisionMayBeCompacted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.Zero(t, startWatchStreams(t, "", 4*time.Minute)(time.Minute))
+	})
+}
+
+func TestFewStreamsShareOneMemberAndMoveTogether(t *testing.T) {
+	const packedCount = 14
+	synctest.Test(t, func(t *testing.T) {
+		conn, members, calls := startProbedClusterWithOptions(t, true, client.Options{})
+		receiveStreams := func(maxWait time.Duration) *probedMember {
+			time.Sleep(maxWait)
+			require.Len(t, calls, packedCount)
+			first := (<-calls).member
+			for range packedCount - 1 {
+				require.Same(t, first, (<-calls).member)
+			}
+			return first
+		}
+		for range packedCount {
+			go keepWatching(t.Context(), conn)
+		}
+		first := receiveStreams(time.Second)
+		time.Sleep(time.Minute)
+		var probeCount int64
+		for _, member := range members {
+			probeCount += member.probeCount.Load()
+		}
+		require.Less(t, probeCount, int64(90), "one member gets a probe a second, and the others one in five")
+
+		for range 10 {
+			first.isSilent.Store(true)
+			second := receiveStreams(3 * time.Second)
+			require.NotSame(t, first, second)
+			first.isSilent.Store(false)
+			if time.Sleep(time.Minute); len(calls) > 0 {
+				second = receiveStreams(0)
+			}
+			first = second
+		}
+	})
+}
+
+func TestStreamLeavesTheMemberThatHasEndedIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedClusterWithOptions(t, true, client.Options{})
+		go keepWatching(t.Context(), conn)
+		first := <-calls
+		go keepWatching(t.Context(), conn)
+		second := <-calls
+		require.Same(t, first.member, second.member)
+		second.result <- status.Error(codes.Unavailable, "no memory")
+		require.NotSame(t, first.member, (<-calls).member)
 	})
 }

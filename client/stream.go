@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -64,6 +65,7 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 	openMovable := func(ctx context.Context) (movableStream, error) {
 		s := movableStream{callerCtx: ctx, selected: new(selection), isKeepAlive: method == pb.Lease_LeaseKeepAlive_FullMethodName}
 		s.selected.isServerStream = method == pb.KV_RangeStream_FullMethodName || method == observeMethod
+		s.selected.isPacked = method != pb.KV_RangeStream_FullMethodName
 		s.selected.awaitsFirstChunk.Store(method == pb.KV_RangeStream_FullMethodName)
 		if method == pb.Watch_Watch_FullMethodName {
 			s.selected.placement, ctx = new(watchPlacement), setMetadata(ctx, watchPositionsKey, "true")
@@ -105,6 +107,9 @@ type movableStream struct {
 
 func (s movableStream) RecvMsg(response any) error {
 	if err := s.ClientStream.RecvMsg(response); err != nil {
+		if health := s.selected.health.Load(); health != nil && status.Code(err) != codes.Canceled && !errors.Is(err, io.EOF) {
+			health.observeStreamFailure(time.Now())
+		}
 		// clientv3 does not resume after ErrGRPCNoLeader, so the caller gets that only in an outage of the store.
 		if err = convertMovableError(s.ctx, s.selected, err); errors.Is(err, rpctypes.ErrGRPCNoLeader) && !s.isKeepAlive && s.hasOtherMemberWithStore(s.callerCtx) {
 			return errMemberUnhealthy

@@ -22,7 +22,11 @@ import (
 )
 
 const (
+	// The proxy lists the members at each memberListInterval, or at each stableListInterval
+	// once all have been usable and unchanged for stableListAge.
 	memberListInterval = 2 * time.Second
+	stableListInterval = 10 * time.Second
+	stableListAge      = 30 * time.Second
 	// endpointLifetime is how long an endpoint is kept that is neither listed nor usable. The
 	// list alone cannot decide that: it loses running members while they cannot write to the store.
 	endpointLifetime = time.Minute
@@ -121,17 +125,33 @@ func (m *memberList) reportEndpoints(ctx context.Context) {
 	}
 }
 
-func (p *proxy) followMembers(ctx context.Context) {
-	for hasFailed := false; ctx.Err() == nil; {
-		listed, err := p.listEndpoints(ctx)
-		switch {
-		case err != nil && !hasFailed && ctx.Err() == nil:
-			slog.WarnContext(ctx, "failed to list the members; keeping the known endpoints", "error", err)
-		case err == nil && p.members.updateEndpoints(listed):
-			p.members.resolver.UpdateState(p.members.newResolverState())
-			slog.InfoContext(ctx, "the member list changed", "endpoints", p.members.count.Load())
+func (m *memberList) hasUnusableEndpoint() bool {
+	for _, known := range m.known {
+		if known.GetError() != nil {
+			return true
 		}
-		hasFailed = err != nil
+	}
+	return false
+}
+
+func (p *proxy) followMembers(ctx context.Context) {
+	var listedAt time.Time
+	for hasFailed, changedAt := false, time.Now(); ctx.Err() == nil; {
+		if hasFailed || p.members.hasUnusableEndpoint() {
+			changedAt = time.Now()
+		}
+		if time.Since(changedAt) < stableListAge || time.Since(listedAt) >= stableListInterval {
+			listed, err := p.listEndpoints(ctx)
+			switch listedAt = time.Now(); {
+			case err != nil && !hasFailed && ctx.Err() == nil:
+				slog.WarnContext(ctx, "failed to list the members; keeping the known endpoints", "error", err)
+			case err == nil && p.members.updateEndpoints(listed):
+				changedAt = listedAt
+				p.members.resolver.UpdateState(p.members.newResolverState())
+				slog.InfoContext(ctx, "the member list changed", "endpoints", p.members.count.Load())
+			}
+			hasFailed = err != nil
+		}
 		if sleep(ctx, memberListInterval); ctx.Err() == nil {
 			p.members.reportEndpoints(ctx)
 		}

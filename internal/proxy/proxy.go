@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -70,6 +71,8 @@ type proxy struct {
 	overdueCalls, overdueStaleReads overdueCalls
 	// hasForcedStaleRead is set if there was one since refreshRevision last ran.
 	hasForcedStaleRead atomic.Bool
+	// progressEpoch is random, so that the progress requests of many proxies do not arrive together.
+	progressEpoch time.Time
 	// watchStreams has each open *watchStream as a key.
 	watchStreams sync.Map
 	rangeStreams rangeStreams
@@ -87,6 +90,7 @@ func runOnNetwork(ctx context.Context, config Config, listen func(url string) (p
 		return err
 	}
 	p := &proxy{config: config, drainCtx: ctx, tokens: tokenExtensions{byToken: map[string]*extendedToken{}}}
+	p.progressEpoch = time.Now().Add(-rand.N(progressInterval))
 	p.members.seeds, p.members.resolver, p.members.known = seeds, manual.NewBuilderWithScheme("tailrace"), map[endpoint]*knownEndpoint{}
 	p.gate.requiresAuth, p.gate.opened = config.TLS.CertificateFile != "" && !config.ShareCertificate, make(chan struct{})
 	defer p.closePorts()

@@ -115,7 +115,7 @@ type watchStream struct {
 func (p *proxy) serveWatch(call forwardedCall, stream grpc.ServerStream) (err error) {
 	s := &watchStream{
 		proxy: p, call: call, origin: startDownstream[pb.WatchRequest](call.ctx, stream),
-		byID: map[int64]*watcher{}, byUpstreamID: map[int64]*watcher{}, progressTimer: time.NewTimer(progressInterval),
+		byID: map[int64]*watcher{}, byUpstreamID: map[int64]*watcher{}, progressTimer: time.NewTimer(p.getProgressDelay()),
 		newBarriers: make(chan progressBarrier, maxQueuedBarrierCount), stallEnded: make(chan struct{}),
 	}
 	defer s.progressTimer.Stop()
@@ -157,7 +157,7 @@ func (s *watchStream) serveMember(member *upstream[pb.WatchRequest, pb.WatchResp
 				member.sendRequest(progressRequest)
 			}
 		case <-s.progressTimer.C:
-			s.progressTimer.Reset(progressInterval)
+			s.progressTimer.Reset(s.proxy.getProgressDelay())
 			member.sendRequest(progressRequest)
 		}
 	}
@@ -521,4 +521,9 @@ func (s *watchStream) handleProgress(response *pb.WatchResponse) error {
 		}
 	}
 	return nil
+}
+
+// getProgressDelay ends at the same time for all streams, so that their requests and responses share packets.
+func (p *proxy) getProgressDelay() time.Duration {
+	return progressInterval - time.Since(p.progressEpoch)%progressInterval
 }

@@ -3,8 +3,6 @@ package transport
 import (
 	"context"
 	"time"
-
-	"google.golang.org/grpc"
 )
 
 // shedState decides whether ShedConnections may select a connection.
@@ -15,12 +13,11 @@ type shedState struct {
 
 func (c *connection) canShed() bool { return c.phase == phaseOpen && !c.shedding.isExempt }
 
-// ExemptFromShedding keeps ShedConnections from the connection of stream, which this package passed to a handler.
-func ExemptFromShedding(stream grpc.ServerStream) {
-	c := stream.(*serverStream).call.conn
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.shedding.isExempt = true
+// ExemptFromShedding keeps ShedConnections from the call's connection.
+func (c *Call) ExemptFromShedding() {
+	c.conn.mutex.Lock()
+	defer c.conn.mutex.Unlock()
+	c.conn.shedding.isExempt = true
 }
 
 // CountSheddableConnections counts the connections that take new calls and are not exempt.
