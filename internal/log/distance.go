@@ -79,7 +79,7 @@ func (t *tree) handleDistanceMessage(sender *peerState, received message) {
 	}
 }
 
-// updateDistances runs with each heartbeat. Two members of one region exchange a single query.
+// updateDistances runs with each heartbeat.
 func (t *tree) updateDistances() {
 	u, gateways := &t.upstream, t.listGateways()
 	t.group.hasRemotePeer = false
@@ -89,6 +89,10 @@ func (t *tree) updateDistances() {
 		isUsed := peer == u.parent || slices.Contains(t.group.members, peer) || slices.Contains(gateways, peer)
 		switch {
 		case peer == u.parent && (u.vacancyCount > 0 || t.role.isDistant) && d.IsLocal():
+		case d.IsLocal() && slices.Contains(t.group.members, peer):
+			if t.now-d.reportedAt < staleDistanceInterval {
+				continue
+			}
 		case d.IsLocal(), !isUsed && !d.HasSample():
 			continue
 		case t.now-d.reportedAt < silenceTimeout && (!d.IsRemote() || d.StoreLatency == 0):

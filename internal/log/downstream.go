@@ -17,7 +17,7 @@ type downstream struct {
 	// followers is replaced on each change, because effects refer to it.
 	followers []*peerState
 	// fanOut is from topology.ComputeFanOut.
-	fanOut int
+	fanOut topology.FanOut
 	totals followerTotals
 
 	// unsent is the next update. It waits until updateAt, if isUpdateScheduled, so that a position costs few messages.
@@ -63,7 +63,7 @@ func (t *tree) handleFollowerReport(sender *peerState, m followerReport) {
 	d := &t.downstream
 	index := slices.Index(d.followers, sender)
 	// Without a limit, the followers of one overloaded parent would overload the next.
-	if limit := topology.LimitFollowers(t.getFanOut()); index >= limit || index < 0 && len(d.followers) >= limit {
+	if limit := t.getFanOut().LimitFollowers(report.isInCore); index >= limit || index < 0 && len(d.followers) >= limit {
 		report.state = min(report.state, parentDegraded)
 	}
 	t.sendTo(sender.ID, report)
@@ -134,7 +134,7 @@ func (t *tree) updateFollowers() {
 	}
 }
 
-func (t *tree) getFanOut() int { return cmp.Or(t.fixedFanOut, t.downstream.fanOut) }
+func (t *tree) getFanOut() topology.FanOut { return cmp.Or(t.fixedFanOut, t.downstream.fanOut) }
 
 // forwardOpening follows the opening of position, once the pace of this member's next batches is known.
 func (t *tree) forwardOpening(position uint64) {

@@ -99,7 +99,9 @@ type group struct {
 	lastHeartbeatAt, nextHeartbeatAt time.Duration
 	isStraggler                      bool
 	storeDistance                    topology.StoreDistance
-	hasRemotePeer                    bool
+	// hasShortHops belongs to broadcastProposal.
+	hasShortHops  bool
+	hasRemotePeer bool
 }
 
 func newGroup(step *stepContext, self Peer, coreSize int) *group {

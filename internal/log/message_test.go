@@ -32,6 +32,7 @@ var (
 		followerReport{sentAt: 1, isAttached: true, committed: 2, memberCount: 3, donatedPercent: 4, writeRate: 5},
 		parentReport{reportSentAt: 1, committed: 2, state: parentHealthy, isInCore: true, view: groupView{[]uint64{3, 4}, 5, 6, 7}},
 		submission{batches: sampleEntry.Batches},
+		relayRequest{receiverIDs: []uint64{2, 3}, data: encodeMessage(proposal{target: 5})},
 		distanceQuery{sentAt: 1},
 		distanceReport{querySentAt: 1, storeLatency: 2, isDistant: true},
 		opening{position: 1, cutDelay: 2},

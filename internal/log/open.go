@@ -129,7 +129,7 @@ func (p *protocol) propose(target, requestedEpoch uint64) {
 		small, batches = splitSmallBatches(batches)
 		p.group.broadcast(proposal{target: target, batches: small})
 	}
-	p.group.broadcast(proposal{target: target, batches: batches})
+	p.group.broadcastProposal(proposal{target: target, batches: batches}, p.growth.bytesPerSecond)
 }
 
 // splitSmallBatches selects batches that fit into one control message.

@@ -88,15 +88,21 @@ func (p *protocol) receive(senderID uint64, received message) {
 			p.sendTo(m.receiverID, forwarded{senderID, m.data})
 		}
 	case forwarded:
-		// handleMessage ignores a nested request, so a message is forwarded at most once.
-		if decoded, err := decodeMessage(m.data); err == nil {
-			p.handleMessage(m.originID, decoded)
-		}
+		p.handleForwarded(m)
+	case relayRequest:
+		p.handleRelayRequest(senderID, m)
 	case linkReport:
 		sender.link.directAt = p.now
 		p.handleMessage(senderID, m)
 	default:
 		p.handleMessage(senderID, m)
+	}
+}
+
+// handleForwarded relies on handleMessage ignoring a nested request, so a message is forwarded at most once.
+func (p *protocol) handleForwarded(m forwarded) {
+	if decoded, err := decodeMessage(m.data); err == nil {
+		p.handleMessage(m.originID, decoded)
 	}
 }
 
@@ -107,7 +113,7 @@ func (l *Log) sendMessage(receiver *peerState, m message, data []byte) {
 	switch m := m.(type) {
 	case linkReport:
 		isDirect, isBulk = true, false // Reports take both paths, to show when the direct link works again.
-	case forwarded:
+	case forwarded, relayRequest:
 		isRouted, isDirect = false, true
 	case linkMark:
 		isRouted, isDirect, isBulk = false, true, !m.isPing

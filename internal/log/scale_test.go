@@ -1,6 +1,7 @@
 package log
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"testing"
@@ -68,7 +69,8 @@ type scaleScenario struct {
 	paddingBytes int
 	// delayUnit, unless zero, adds the link queues of BenchmarkCongestedLinks.
 	delayUnit time.Duration
-	duration  time.Duration
+	// warmUp, unless zero, replaces 2 s.
+	warmUp, duration time.Duration
 	// inject, if set, runs at the start of the measurement.
 	inject func(c *faultyCluster)
 }
@@ -98,20 +100,34 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 		}
 		c.startMembers(ctx, scenario.memberCount)
 		c.sleep(ctx, 2*rejoinDelay)
-		runLoad(2 * time.Second)
+		runLoad(cmp.Or(scenario.warmUp, 2*time.Second))
 		c.resetMeasurements()
 		meter.reset()
 		if scenario.inject != nil {
 			scenario.inject(c)
 		}
+		var claimCounts []int
+		for _, member := range c.members {
+			claimCounts = append(claimCounts, member.store.RequestCounts[simstore.OperationCreate])
+		}
+		firstPosition := c.acknowledgedPosition
 		runLoad(scenario.duration)
+		positionCount := float64(max(c.acknowledgedPosition-firstPosition, 1))
 		figures["PUT/s"] = float64(c.bucket.RequestCounts[simstore.OperationCreate]) / seconds
 		figures["GET/s"] = float64(c.bucket.RequestCounts[simstore.OperationGet]) / seconds
 		figures["budgeted-GET/s"] = float64(c.bucket.RequestCounts[simstore.OperationGet]-c.countIdentityChecks()) / seconds
+		logBytes := scenario.writeRate * float64(scenario.paddingBytes) * seconds
+		if logBytes > 0 {
+			figures["zone-crossings"] = float64(meter.crossZoneBytes) / logBytes
+		}
 		figures["cross-zone-KB/s"] = float64(meter.crossZoneBytes) / 1e3 / seconds
 		for id, byteCount := range meter.sentBytes {
 			figures["mean-sent-KB/s"] += float64(byteCount) / 1e3 / seconds / float64(scenario.memberCount)
 			figures["max-sent-KB/s"] = max(figures["max-sent-KB/s"], float64(byteCount)/1e3/seconds)
+			if claimCount := c.members[id-1].store.RequestCounts[simstore.OperationCreate] - claimCounts[id-1]; logBytes > 0 {
+				// Each claim holds about one position's part of the log.
+				figures["max-upload-copies"] = max(figures["max-upload-copies"], float64(byteCount)/logBytes+float64(claimCount)/positionCount)
+			}
 			figures["max-received-messages/s"] = max(figures["max-received-messages/s"], float64(meter.receivedCounts[id])/seconds)
 		}
 		c.sleep(ctx, 3*time.Second)
@@ -170,14 +186,14 @@ func BenchmarkScale(b *testing.B) {
 		{"congested-1x", scaleScenario{writeRate: 4500, paddingBytes: 1000, delayUnit: 500 * time.Microsecond}},
 		{"congested-3x", scaleScenario{writeRate: 4500, paddingBytes: 3000, delayUnit: 500 * time.Microsecond}},
 	} {
-		for _, memberCount := range []int{7, 21, 35, 63, 200} {
+		for _, memberCount := range []int{7, 21, 35, 63, 100, 200} {
 			for _, design := range []struct {
 				name   string
 				tuning Tuning
-			}{{"tree", Tuning{}}, {"fan-out-3", Tuning{FanOut: 3}}, {"fan-out-10", Tuning{FanOut: 10}}, {"core-3", Tuning{CoreSize: 3}}, {"mesh", Tuning{CoreSize: fullMesh}}} {
+			}{{"tree", Tuning{}}, {"fan-out-5", Tuning{FanOut: 5}}, {"fan-out-3", Tuning{FanOut: 3}}, {"fan-out-10", Tuning{FanOut: 10}}, {"core-3", Tuning{CoreSize: 3}}, {"mesh", Tuning{CoreSize: fullMesh}}} {
 				b.Run(fmt.Sprintf("%s/%d/%s", load.name, memberCount, design.name), func(b *testing.B) {
 					scenario := load.scaleScenario
-					scenario.memberCount, scenario.tuning, scenario.duration = memberCount, design.tuning, 10*time.Second
+					scenario.memberCount, scenario.tuning, scenario.warmUp, scenario.duration = memberCount, design.tuning, 5*time.Second, 10*time.Second
 					reportScale(b, scenario)
 				})
 			}
@@ -199,6 +215,13 @@ func TestCostIsIndependentOfMemberCount(t *testing.T) {
 	require.LessOrEqual(t, large["PUT/s"], float64(DefaultPutBudget))
 	require.LessOrEqual(t, large["budgeted-GET/s"], probing.BudgetFactor*DefaultPutBudget)
 	require.Less(t, measure(63, 0)["mean-sent-KB/s"], measure(7, 0)["mean-sent-KB/s"])
+}
+
+func TestLogCrossesZonesTwiceAndNoMemberUploadsOverThreeCopies(t *testing.T) {
+	t.Parallel()
+	figures := measureScale(t, scaleScenario{memberCount: 21, writeRate: 800, paddingBytes: 6000, warmUp: 4 * time.Second, duration: 3 * time.Second}, 1)
+	require.Less(t, figures["zone-crossings"], 2.5)
+	require.Less(t, figures["max-upload-copies"], 3.0)
 }
 
 func TestModerateLoadCostsTheSameWithFollowers(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
 // tree is this member's place in the follower trees: its role, its link toward the core (upstream), and
@@ -24,7 +25,7 @@ type tree struct {
 	pool    *batchPool
 	relay   *relay
 	// fixedFanOut, unless zero, replaces downstream.fanOut.
-	fixedFanOut int
+	fixedFanOut topology.FanOut
 
 	role       role
 	upstream   upstream

@@ -122,6 +122,17 @@ func TestTreeFaultsKeepBudgetAndLatency(t *testing.T) {
 	}
 }
 
+// At this rate the trees are narrow, and proposals are relayed within zones.
+func TestFaultsOfNarrowTreesKeepLatency(t *testing.T) {
+	for _, fault := range listTreeFaults() {
+		t.Run(fault.name, func(t *testing.T) {
+			t.Parallel()
+			scenario := scaleScenario{memberCount: 24, writeRate: 500, paddingBytes: 6000, warmUp: 3 * time.Second, duration: 4 * time.Second, inject: fault.inject}
+			require.Less(t, measureScale(t, scenario, 28)["write-p100-ms"], fault.maxWriteMilliseconds)
+		})
+	}
+}
+
 const testParentID = 2
 
 // newFollower returns the protocol of member 9, which follows testParentID.

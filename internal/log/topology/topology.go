@@ -14,29 +14,41 @@ import (
 const (
 	// DefaultCoreSize leaves two members in reserve beside the most racers that pay.
 	DefaultCoreSize = 7
-	// A parent uploads the whole log to each follower. The fan-out narrows once that would exceed
-	// maxUploadRate bytes a second, and widens once the wider one stays below resumeUploadRate.
-	maxUploadRate, resumeUploadRate = 70e6, 55e6
+	// A parent uploads the whole log to each follower. The trees narrow once the log grows by more
+	// than maxWideGrowth bytes a second, and widen again below resumeWideGrowth.
+	maxWideGrowth, resumeWideGrowth = 2e6, 1e6
 	// spareFollowerCount lets a parent take over from one that has failed.
 	spareFollowerCount = 2
 	// spareParentCount followers close to a member in the order of IDs, which are mostly leaves, are among its possible parents.
 	spareParentCount = 2
 )
 
-// ComputeFanOut returns how many followers a parent should have. All members measure the same
-// growthRate, in bytes per second, so they agree without messages. previous is the last result, or 0.
-func ComputeFanOut(growthRate float64, previous int) int {
-	// In three zones, the first puts 63 members one hop from the core, and the second 35.
-	for _, fanOut := range []int{10, 5} {
-		if uploadRate := growthRate * float64(fanOut); uploadRate <= resumeUploadRate || uploadRate <= maxUploadRate && fanOut <= previous {
-			return fanOut
-		}
+// FanOut is how many followers a member of the core should have, and a follower.
+type FanOut struct{ Core, Follower int }
+
+var (
+	// In three zones, wideFanOut puts 63 members one hop from the core.
+	wideFanOut = FanOut{10, 10}
+	// narrowFanOut keeps each member's upload below three times the log. Proposals and claims take 1.9 of those in the core.
+	narrowFanOut = FanOut{1, 2}
+)
+
+// ComputeFanOut takes the log's growthRate in bytes per second. All members measure
+// the same one, so they agree without messages. previous is the last result, or zero.
+func ComputeFanOut(growthRate float64, previous FanOut) FanOut {
+	if growthRate > maxWideGrowth || growthRate > resumeWideGrowth && previous == narrowFanOut {
+		return narrowFanOut
 	}
-	return 3
+	return wideFanOut
 }
 
 // LimitFollowers returns the number of followers from which a parent sends further ones elsewhere.
-func LimitFollowers(fanOut int) int { return fanOut + spareFollowerCount }
+func (f FanOut) LimitFollowers(isInCore bool) int {
+	if isInCore {
+		return f.Core + spareFollowerCount
+	}
+	return f.Follower + spareFollowerCount
+}
 
 // Member is what the functions need to know of a member.
 type Member struct {
@@ -98,7 +110,7 @@ type Surroundings struct {
 // The members of a zone form trees below its part of the core, filled level by level in order of ID. The list
 // has the follower's ancestors, other members of its zone, the gateways, and last the rest of the
 // core. Every follower in it has a lower ID, so parents form no cycle.
-func ListParents(s Surroundings, fanOut int) []uint64 {
+func ListParents(s Surroundings, fanOut FanOut) []uint64 {
 	rootIDs, remoteIDs, lowerIDs := slices.Sorted(slices.Values(s.RootIDs)), slices.Sorted(slices.Values(s.OtherCoreIDs)), slices.Sorted(slices.Values(s.LowerIDs))
 	// In a zone without a core member the first follower is the root, so the zone still receives one copy.
 	nodeIDs, rootCount := slices.Concat(rootIDs, lowerIDs), max(len(rootIDs), 1)
@@ -124,10 +136,10 @@ func ListParents(s Surroundings, fanOut int) []uint64 {
 }
 
 // computeParentIndex deals the nodes of a level out to those of the level above. index is at least rootCount.
-func computeParentIndex(index, rootCount, fanOut int) int {
+func computeParentIndex(index, rootCount int, fanOut FanOut) int {
 	levelStart, levelSize := 0, rootCount
-	for index >= levelStart+levelSize+levelSize*fanOut {
-		levelStart, levelSize = levelStart+levelSize, levelSize*fanOut
+	for nextSize := rootCount * fanOut.Core; index >= levelStart+levelSize+nextSize; nextSize *= fanOut.Follower {
+		levelStart, levelSize = levelStart+levelSize, nextSize
 	}
 	return levelStart + (index-levelStart)%levelSize
 }

@@ -76,7 +76,7 @@ func TestTreesAreBoundedAcyclicAndCrossZonesOnce(t *testing.T) {
 					surroundings.LowerIDs = append(surroundings.LowerIDs, other.ID)
 				}
 			}
-			parentIDs := ListParents(surroundings, fanOut)
+			parentIDs := ListParents(surroundings, FanOut{(fanOut + 1) / 2, fanOut})
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(parentIDs))), len(parentIDs))
 			for index, id := range parentIDs {
 				parent := members[slices.IndexFunc(members, func(other Member) bool { return other.ID == id })]
@@ -88,7 +88,10 @@ func TestTreesAreBoundedAcyclicAndCrossZonesOnce(t *testing.T) {
 				}
 			}
 		}
-		for _, count := range followerCounts {
+		for id, count := range followerCounts {
+			if slices.ContainsFunc(core, func(member Member) bool { return member.ID == id }) {
+				require.LessOrEqual(t, count, (fanOut+1)/2)
+			}
 			require.LessOrEqual(t, count, fanOut)
 		}
 		for zone, count := range remoteCounts {
@@ -99,11 +102,11 @@ func TestTreesAreBoundedAcyclicAndCrossZonesOnce(t *testing.T) {
 }
 
 func TestFanOutHasHysteresis(t *testing.T) {
-	fanOut := 0
+	var fanOut FanOut
 	for _, step := range []struct {
 		growthRate float64
-		expected   int
-	}{{0, 10}, {6e6, 10}, {8e6, 5}, {6e6, 5}, {13e6, 5}, {15e6, 3}, {13e6, 3}, {5e6, 10}} {
+		expected   FanOut
+	}{{0, wideFanOut}, {1.5e6, wideFanOut}, {3e6, narrowFanOut}, {1.5e6, narrowFanOut}, {0.5e6, wideFanOut}} {
 		fanOut = ComputeFanOut(step.growthRate, fanOut)
 		require.Equal(t, step.expected, fanOut)
 	}
