@@ -51,7 +51,8 @@ type probeResult struct {
 	// hasAnswered is also set for a member without the probe, which counts as ready.
 	hasAnswered, isReady bool
 	// lacksProbe is set if the server would refuse a further probe too.
-	lacksProbe bool
+	lacksProbe       bool
+	offersHeartbeats bool
 }
 
 // isHealthy reports whether the member is ready and has reached required, an earlier result of another member.
@@ -90,6 +91,7 @@ func (m readyMember) sendProbe(ctx context.Context, timeout time.Duration) probe
 		description: description{memberID: header.MemberId, zone: strings.Join(fields[zoneKey], "")},
 		clusterName: strings.Join(fields[ClusterNameKey], ""),
 		clusterID:   header.ClusterId, revision: header.Revision, hasAnswered: true, isReady: len(fields[unreadyKey]) == 0,
+		offersHeartbeats: len(fields[heartbeatsKey]) > 0,
 	}
 }
 
@@ -121,6 +123,7 @@ type monitor struct {
 	checkedCallCount int64
 	// hasSuspectedOthers lasts until the member answers a probe again.
 	hasSuspectedOthers bool
+	heartbeats         heartbeatStream
 }
 
 func (c *failoverConn) startMonitor(member readyMember, endpoint *EndpointState) *monitor {
@@ -138,6 +141,9 @@ func (m *monitor) runChecks(ctx context.Context) {
 	go m.identifyMember(ctx)
 	for checkedAt := time.Now(); ctx.Err() == nil; {
 		heardAt, hasStreams := health.getActivity()
+		if m.isDraining() || !hasStreams {
+			m.heartbeats.stop()
+		}
 		if m.isDraining() && !hasStreams {
 			return
 		}
@@ -196,6 +202,9 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	}
 	own := m.probeOwnMember(ctx, timeout)
 	isHealthy := own.isHealthy(m.required)
+	if _, hasStreams := health.getActivity(); own.offersHeartbeats && hasStreams && !m.isDraining() {
+		m.heartbeats.start(ctx, m.member, m.interval)
+	}
 	if own.hasAnswered {
 		m.hasSuspectedOthers = false
 		described := own.description

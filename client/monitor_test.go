@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/nilvane/tailrace/client"
@@ -32,11 +33,12 @@ const (
 
 // probedMember answers probes and puts. It reports every other call to calls, and holds it until the test ends it.
 type probedMember struct {
-	id                          uint64
-	hasProbe                    bool
-	revision                    atomic.Int64
-	isSilent, isUnready, isSlow atomic.Bool
-	probeCount                  atomic.Int64
+	id                               uint64
+	hasProbe                         bool
+	revision                         atomic.Int64
+	isSilent, isUnready, isSlow      atomic.Bool
+	probeCount, heartbeatStreamCount atomic.Int64
+	offersHeartbeats                 atomic.Bool
 	// pausedUntil is in Unix nanoseconds.
 	pausedUntil atomic.Int64
 	calls       chan heldCall
@@ -70,6 +72,9 @@ func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
 	if method == pb.Auth_AuthStatus_FullMethodName {
 		return stream.SendMsg(new(pb.AuthStatusResponse))
 	}
+	if method == "/tailrace.Member/Heartbeats" {
+		return m.sendHeartbeats(stream)
+	}
 	if method != "/tailrace.Member/Probe" {
 		incoming, _ := metadata.FromIncomingContext(ctx)
 		held := heldCall{m, incoming, make(chan error, 1), stream}
@@ -91,8 +96,29 @@ func (m *probedMember) serveCall(_ any, stream grpc.ServerStream) error {
 	case m.isUnready.Load():
 		_ = stream.SetHeader(metadata.Pairs("tailrace-unready", "true"))
 	}
+	if m.offersHeartbeats.Load() {
+		_ = stream.SetHeader(metadata.Pairs("tailrace-heartbeats", "true"))
+	}
 	_ = stream.SetHeader(metadata.Pairs("tailrace-zone-bin", fmt.Sprint("zone", m.id)))
 	return stream.SendMsg(&pb.ResponseHeader{MemberId: m.id, Revision: m.revision.Load()})
+}
+
+func (m *probedMember) sendHeartbeats(stream grpc.ServerStream) error {
+	m.heartbeatStreamCount.Add(1)
+	defer m.heartbeatStreamCount.Add(-1)
+	interval := new(durationpb.Duration)
+	err := stream.RecvMsg(interval)
+	for err == nil {
+		select {
+		case <-stream.Context().Done():
+			return nil
+		case <-time.After(interval.AsDuration()):
+		}
+		if !m.isSilent.Load() && !m.isUnready.Load() {
+			err = stream.SendMsg(new(emptypb.Empty))
+		}
+	}
+	return err
 }
 
 func startProbedCluster(t *testing.T, hasProbe bool) (conn *grpc.ClientConn, members []*probedMember, calls chan heldCall) {
@@ -133,6 +159,32 @@ func TestIdleStreamLeavesUnhealthyMember(t *testing.T) {
 					require.NoError(t, err)
 					require.NotSame(t, faulty, (<-calls).member)
 				}
+			})
+		})
+	}
+}
+
+func TestHeartbeatsReplaceProbesAndDelayNoFailover(t *testing.T) {
+	for name, injectFault := range faultInjectors {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				conn, _, calls := startProbedCluster(t, true)
+				stream := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
+				member := (<-calls).member
+				member.offersHeartbeats.Store(true)
+				time.Sleep(100*probeInterval + time.Millisecond)
+				require.Less(t, member.probeCount.Load(), int64(25), "only the checks of the lag remain")
+				require.EqualValues(t, 1, member.heartbeatStreamCount.Load())
+
+				faultTime, maxDelay := time.Now(), 2*probeInterval
+				if injectFault(member); name == "lagging" {
+					maxDelay = 5 * probeInterval
+				}
+				_, err := stream.Recv()
+				require.Equal(t, codes.Unavailable, status.Code(err))
+				require.LessOrEqual(t, time.Since(faultTime), maxDelay)
+				time.Sleep(time.Second)
+				require.Zero(t, member.heartbeatStreamCount.Load())
 			})
 		})
 	}

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 
@@ -23,11 +25,16 @@ func (s *Server) registerProbe(zone string) {
 		// Package client chooses members itself, and would not probe a connection that takes no new calls.
 		call.ExemptFromShedding()
 		budget.GetClient(call).IgnoreCall()
-		fields := metadata.MD{zoneKey: {zone}, clusterNameKey: {s.state.Settings().ClusterName}}
-		if health, _ := s.health.Check(call, &grpc_health_v1.HealthCheckRequest{}); health.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
+		fields := metadata.MD{zoneKey: {zone}, clusterNameKey: {s.state.Settings().ClusterName}, heartbeatsKey: {"true"}}
+		if !s.isReady(call) {
 			fields.Set(unreadyKey, "true")
 		}
 		transport.SendHeader(call, fields)
 		call.Finish(s.newCurrentHeader(), nil)
 	})
+}
+
+func (s *Server) isReady(ctx context.Context) bool {
+	health, _ := s.health.Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return health.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING
 }

@@ -174,6 +174,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.registerServices(registrar{s})
 	s.registerAsyncMethods()
 	s.registerProbe(generation.Zone)
+	s.registerHeartbeats()
 
 	endLeadership := s.renewLeaderContext()
 	s.tasks.Go(func() { s.monitorStore(endLeadership) })
