@@ -17,7 +17,7 @@ const (
 	kindIdentityProof   = 50
 	kindIdentityRequest = 51
 	// maxIdentityRequestHops lets a request reach the core from the lowest follower, and ends a cycle of members without the store.
-	maxIdentityRequestHops = 5
+	maxIdentityRequestHops = 9
 )
 
 // Coverage names the writes that began before a successful read of cluster.json.

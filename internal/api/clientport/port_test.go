@@ -188,3 +188,29 @@ func TestTruncatedBundleDoesNotReplaceWholeOne(t *testing.T) {
 		require.NotSame(t, whole, certificates.getParsedFiles(), "text outside the blocks is valid")
 	}
 }
+
+func TestOnlyGRPCClientsWaitForATrialAtTheLimit(t *testing.T) {
+	authority := testcert.NewAuthority(t)
+	server := authority.Issue(t, "server")
+	certificates, err := LoadCertificates(TLSOptions{CertificateFile: server.CertificateFile, KeyFile: server.KeyFile}, discardLogger)
+	require.NoError(t, err)
+	limits := budget.Unlimited
+	limits.ConnectionCount, limits.SpareCount = 4, 4
+	clients := budget.NewClients(limits)
+	router := NewRouter(discardLogger, clients)
+	t.Cleanup(router.Close)
+	address, err := router.Listen("127.0.0.1:0", certificates)
+	require.NoError(t, err)
+	listener := router.NewGRPCListener()
+	for expectedTrialCount, protocols := range [][]string{{protocolHTTP2, protocolHTTP1}, {protocolHTTP2}, {protocolHTTP2}} {
+		config := authority.NewClientConfig(nil)
+		config.NextProtos = protocols
+		conn, err := tls.Dial("tcp", address.String(), config)
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		_, err = io.WriteString(conn, preface)
+		require.NoError(t, err)
+		acceptConnection(t, listener)
+		require.EqualValues(t, expectedTrialCount, clients.GetStatistics().TrialCount)
+	}
+}

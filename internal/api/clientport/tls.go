@@ -68,18 +68,25 @@ func (c *Certificates) GetExpiries() (server, trustedCA time.Time) {
 	return parsed.serverExpiry, parsed.trustedCAExpiry
 }
 
+// admitHandshake waits for a trial before the key exchange. gRPC clients do not offer HTTP/1.1.
+func admitHandshake(hello *tls.ClientHelloInfo) error {
+	client := budget.GetClient(hello.Context())
+	if slices.Contains(hello.SupportedProtos, protocolHTTP1) || !slices.Contains(hello.SupportedProtos, protocolHTTP2) {
+		client.SkipTrial()
+		return nil
+	}
+	if !client.AdmitGRPC(hello.Context()) {
+		return errNoSlot
+	}
+	return hello.Conn.SetDeadline(time.Now().Add(classifyTimeout))
+}
+
 // newListenerConfig prefers HTTP/2 while servesHTTP2 reports true, because a proxy that
 // offers both protocols sends gRPC over the one that it gets.
 func (c *Certificates) newListenerConfig(servesHTTP2 func() bool) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		// The wait for a trial precedes the key exchange. gRPC clients do not offer HTTP/1.1.
-		if ctx := hello.Context(); slices.Contains(hello.SupportedProtos, protocolHTTP2) && !slices.Contains(hello.SupportedProtos, protocolHTTP1) {
-			if !budget.GetClient(ctx).AdmitGRPC(ctx) {
-				return nil, errNoSlot
-			}
-			if err := hello.Conn.SetDeadline(time.Now().Add(classifyTimeout)); err != nil {
-				return nil, err
-			}
+		if err := admitHandshake(hello); err != nil {
+			return nil, err
 		}
 		if wait := c.options.WaitForHandshake; wait != nil {
 			if err := wait(hello.Context(), hello.Conn); err != nil {

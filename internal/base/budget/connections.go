@@ -33,6 +33,8 @@ type connectionTable struct {
 // slot is a Client's state in the connectionTable.
 type slot struct {
 	isAdmitted, isSpare, isHTTP bool
+	// skipsTrial is set by SkipTrial.
+	skipsTrial bool
 	// isDismissed is set once the client is asked to leave.
 	isDismissed bool
 	index       int

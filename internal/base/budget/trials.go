@@ -40,7 +40,7 @@ func (c *Client) AdmitGRPC(ctx context.Context) bool {
 	table := c.owner
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if !c.isSpare || c.isOnTrial() {
+	if !c.isSpare || c.isOnTrial() || c.skipsTrial {
 		return c.isAdmitted
 	}
 	turn := make(chan struct{})
@@ -66,6 +66,13 @@ func (c *Client) AdmitGRPC(ctx context.Context) bool {
 		return false
 	}
 	return c.isAdmitted
+}
+
+// SkipTrial makes AdmitGRPC admit the connection at once. It is for HTTP/2 clients that connect only for a request, such as health checks.
+func (c *Client) SkipTrial() {
+	c.owner.mutex.Lock()
+	defer c.owner.mutex.Unlock()
+	c.skipsTrial = true
 }
 
 // leaveTrialQueue ends the wait or the trial of client, if it has one.
