@@ -37,6 +37,9 @@ func newHistoryCommand() *cobra.Command {
 			sources.OlderChanges = adminpb.ChangesRequest_REPLAY
 		}
 		slog.Info("listing changes", "since", replay.FormatTime(query.Since))
+		if session.caller.GetUser() != "" && !session.caller.IsOperator {
+			slog.Info("members name the authors only to the operator role", "user", session.caller.User)
+		}
 		query.Visit = func(change history.Change) error {
 			return output.write(command.OutOrStdout(), change, change.WriteText)
 		}

@@ -24,8 +24,9 @@ const (
 func (m *member) newArchive(g *generation) *archive.Archive {
 	return archive.New(archive.Config{
 		Store: m.store, Machine: g.State(), Directory: filepath.Join(m.config.DataDirectory, datadir.InspectionName),
-		CheckReplay: func(byteCount int64) error { return m.checkReplayResources(g, byteCount) },
-		IsBusy:      func() bool { return time.Duration(g.lag.applyLag.Load()) > maxArchiveApplyLag },
+		CheckReplay:      func(byteCount int64) error { return m.checkReplayResources(g, byteCount) },
+		IsStoreReachable: g.IsStoreReachable,
+		IsBusy:           func() bool { return time.Duration(g.lag.applyLag.Load()) > maxArchiveApplyLag },
 		IsAnswering: func(ctx context.Context, other registry.Member) bool {
 			return other.ID == m.id || len(other.PeerURLs) > 0 && g.transport.IsAnswering(ctx, peer.Member{ID: other.ID, URL: other.PeerURLs[0]})
 		},

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,7 +117,7 @@ func (f *fixture) fillCluster() int64 {
 }
 
 func TestEachCallerSeesOnlyWhatItsRolesAllow(t *testing.T) {
-	f := startFixture(t, testcluster.Options{MemberCount: 2})
+	f := startFixture(t, testcluster.Options{MemberCount: 3})
 	revision := f.fillCluster()
 	key, end := []byte("/app/"), []byte("/app0")
 	allUsers, operators := slices.Collect(maps.Keys(rolesByUser)), []string{"root", "watchman", "oncall"}
@@ -154,13 +155,14 @@ func TestEachCallerSeesOnlyWhatItsRolesAllow(t *testing.T) {
 		tokens[user] = f.logIn(user)
 	}
 	transports := map[string]transport{
-		"gRPC": newGRPCTransport(f.dial(f.Members[0].Address)), "JSON": newJSONTransport(f.Members[0].Endpoint()),
+		"gRPC": newGRPCTransport(f.dial(f.Members[0].Address)), "JSON": newJSONTransport(f.Members[1].Endpoint()),
 		"proxy": newGRPCTransport(f.dial(f.StartProxy(f.Endpoints()).Address)),
 	}
 	testedMethods := map[string]bool{}
 	for _, call := range calls {
 		testedMethods[call.method] = true
-		for transportName, invoke := range transports {
+		var transportTests sync.WaitGroup
+		testTransport := func(transportName string, invoke transport) {
 			for user, token := range tokens {
 				label := fmt.Sprint(transportName, " ", user, " ", call.method, " ", call.request)
 				text, err := invoke(t, findMethod(call.method), token, call.request)
@@ -178,6 +180,12 @@ func TestEachCallerSeesOnlyWhatItsRolesAllow(t *testing.T) {
 				}
 			}
 		}
+		// A member paces its reads of the bucket, so two run at once. It runs one replay at a time, so the proxy follows them.
+		for _, name := range []string{"gRPC", "JSON"} {
+			transportTests.Go(func() { testTransport(name, transports[name]) })
+		}
+		transportTests.Wait()
+		testTransport("proxy", transports["proxy"])
 		statusCode, _ := postJSON(t, f.Members[0].Endpoint()+getPath(findMethod(call.method)), protojson.Format(call.request),
 			http.Header{"Authorization": {tokens["root"]}, "Origin": {"http://other.example"}})
 		assert.Equal(t, http.StatusForbidden, statusCode, call.method)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/locks"
 	"github.com/nilvane/tailrace/internal/ops/top"
@@ -47,6 +48,14 @@ func TestStatusNamesMembersThatAreKilledOrPaused(t *testing.T) {
 	f.Members[2].Resume()
 	f.Members[1].Restart()
 	testassert.WaitUntil(t, "all members serve again", func() bool { return fmt.Sprint(listStates()) == "[serving serving serving]" })
+}
+
+func TestMemberWithoutTheStoreEndsItsCalls(t *testing.T) {
+	t.Parallel()
+	f := &fixture{Cluster: testcluster.Start(t, testcluster.Options{MemberCount: 1}), t: t}
+	f.CutFromStore(devstore.FailureTimeout)
+	_, err := inspect.FetchStatus(t.Context(), f.dial(f.Members[0].Address))
+	assert.ErrorContains(t, err, "the member cannot read the bucket")
 }
 
 func TestTopNamesClientThatHasStopped(t *testing.T) {

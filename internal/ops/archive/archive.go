@@ -17,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api"
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/history"
@@ -27,8 +28,9 @@ import (
 )
 
 const (
-	// storeFailureTimeout ends a call, so that its client can turn to another member.
-	storeFailureTimeout = 20 * time.Second
+	// storeFailureTimeout ends a call whose read keeps failing while the log advances. It includes the waits of pacedStore.
+	storeFailureTimeout = 2 * time.Minute
+	checkInterval       = 100 * time.Millisecond
 	pendingGroupCount   = 2
 	replayCacheSize     = 64 << 20
 )
@@ -41,6 +43,8 @@ type Config struct {
 	Directory string
 	// CheckReplay returns why the member cannot afford a replay that takes byteCount more of its disk.
 	CheckReplay func(byteCount int64) error
+	// IsStoreReachable ends all calls once it is false, so that their clients can turn to another member.
+	IsStoreReachable func() bool
 	// IsBusy pauses all reads but those of the status.
 	IsBusy func() bool
 	// IsAnswering is inspect.LiveStatus.IsAnswering.
@@ -66,9 +70,14 @@ func New(config Config) *Archive {
 }
 
 // runCall gives the errors of run their gRPC codes.
-func runCall(parent context.Context, run func(context.Context) error) error {
+func (a *Archive) runCall(parent context.Context, run func(context.Context) error) error {
 	ctx, cancel := retry.WithFailureTimeout(parent, storeFailureTimeout)
 	defer cancel(nil)
+	go wakeup.RunPeriodically(ctx, checkInterval, func(time.Time) {
+		if !a.config.IsStoreReachable() {
+			cancel(objectstore.ErrUnavailable)
+		}
+	})
 	err := run(ctx)
 	_, hasCode := status.FromError(err)
 	switch {
@@ -98,7 +107,7 @@ func (e codedError) GRPCStatus() *status.Status { return status.New(e.code, "tai
 
 // runWithSource passes what the source logs to notify, unless that is nil.
 func (a *Archive) runWithSource(ctx context.Context, notify func(*adminpb.Notice), run func(context.Context, *replay.Source) error) error {
-	return runCall(ctx, func(ctx context.Context) error {
+	return a.runCall(ctx, func(ctx context.Context) error {
 		source, err := replay.OpenSource(ctx, a.store, a.config.Store, newNoticeLogger(notify))
 		if err != nil {
 			return err
@@ -111,7 +120,7 @@ func (a *Archive) runWithSource(ctx context.Context, notify func(*adminpb.Notice
 // ReadStatus implements api.Archive.
 func (a *Archive) ReadStatus(ctx context.Context) (*structpb.Struct, error) {
 	document := new(structpb.Struct)
-	return document, runCall(ctx, func(ctx context.Context) error {
+	return document, a.runCall(ctx, func(ctx context.Context) error {
 		current, err := a.status.Read(ctx)
 		if err != nil {
 			return err

@@ -94,7 +94,8 @@ func (s *pacedStore) GetPrefix(ctx context.Context, key string, maxBytes int) ([
 }
 
 func (s *pacedStore) GetRange(ctx context.Context, key string, offset int64, buffer []byte) error {
-	return s.sendRequest(ctx, max(getByteCost(key, len(buffer)), requestInterval), func() (time.Duration, error) { return 0, s.Store.GetRange(ctx, key, offset, buffer) })
+	_, err := s.readBody(ctx, key, func() ([]byte, error) { return buffer, s.Store.GetRange(ctx, key, offset, buffer) })
+	return err
 }
 
 func (s *pacedStore) List(ctx context.Context, prefix string, limit int) ([]objectstore.ObjectInfo, error) {

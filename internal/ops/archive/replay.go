@@ -15,8 +15,6 @@ import (
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
-const spaceCheckInterval = 100 * time.Millisecond
-
 var errReplayRunning = status.Error(codes.ResourceExhausted, "tailrace: this member is running another replay; wait for it, or ask another member")
 
 // runReplay runs one replay at a time, and ends it before it can leave the member short of disk space.
@@ -33,7 +31,7 @@ func (a *Archive) runReplay(parent context.Context, run func(context.Context) er
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	go wakeup.RunPeriodically(ctx, spaceCheckInterval, func(time.Time) {
+	go wakeup.RunPeriodically(ctx, checkInterval, func(time.Time) {
 		if err := a.config.CheckReplay(0); err != nil {
 			cancel(err)
 		}
