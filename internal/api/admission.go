@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/peer"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/transport"
@@ -90,12 +90,19 @@ func (s *Server) getCaller(ctx context.Context) admission.Caller {
 	caller := admission.Caller{Connection: getCallerConnection(ctx)}
 	if identity, err := s.authorizeLocally(ctx, (*auth.State).CheckAuthenticated); err == nil && identity.User != "" {
 		caller.Client.User = identity.User
-	} else if conn, isJSON := ctx.Value(connectionKey{}).(net.Conn); isJSON {
-		caller.Client = getHostClient(conn.RemoteAddr())
-	} else if remote, found := peer.FromContext(ctx); found {
-		caller.Client = getHostClient(remote.Addr)
+	} else {
+		caller.Client.Host = getCallerHost(ctx)
 	}
 	return caller
+}
+
+func getCallerHost(ctx context.Context) netip.Addr {
+	if _, isGRPC := ctx.(*transport.Call); !isGRPC {
+		if conn, isJSON := ctx.Value(connectionKey{}).(net.Conn); isJSON {
+			return getHostClient(conn.RemoteAddr()).Host
+		}
+	}
+	return transport.GetRemoteAddress(ctx).Addr()
 }
 
 func getHostClient(address net.Addr) admission.Client {

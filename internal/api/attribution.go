@@ -2,13 +2,11 @@ package api
 
 import (
 	"context"
-	"net"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
@@ -60,12 +58,7 @@ func (s *Server) recordThrottling(ctx context.Context, request any) {
 // getSource names the user only if the credentials are valid, so that nobody can blame another.
 func (s *Server) getSource(ctx context.Context, request any) (source usage.Source) {
 	_, source.Key, _ = describeRequest(request)
-	source.User = s.getUser(ctx)
-	if conn, isJSON := ctx.Value(connectionKey{}).(net.Conn); isJSON {
-		source.Host = getHostClient(conn.RemoteAddr()).Host
-	} else if remote, found := peer.FromContext(ctx); found {
-		source.Host = getHostClient(remote.Addr).Host
-	}
+	source.User, source.Host = s.getUser(ctx), getCallerHost(ctx)
 	return source
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
+	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -148,11 +149,9 @@ func isLoopbackCall(ctx context.Context) bool {
 
 // getRecordedAddress returns the ClientAddress for proposal. A renewal changes no key, so it has none.
 func (s *Server) getRecordedAddress(ctx context.Context, proposal *command.Command) netip.AddrPort {
-	client, found := peer.FromContext(ctx)
-	if !found || proposal.LeaseRenew != nil {
+	if proposal.LeaseRenew != nil {
 		return netip.AddrPort{}
 	}
-	remote, _ := client.Addr.(*net.TCPAddr)
-	address := remote.AddrPort()
-	return netip.AddrPortFrom(address.Addr().Unmap().WithZone(""), address.Port())
+	address := transport.GetRemoteAddress(ctx)
+	return netip.AddrPortFrom(address.Addr().WithZone(""), address.Port())
 }

@@ -2,12 +2,17 @@ package transport
 
 import (
 	"context"
+	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
 // Call is one RPC and its context. The context ends at the client's deadline,
@@ -62,6 +67,26 @@ func GetMetadata(ctx context.Context, key string) (values []string) {
 		}
 	}
 	return values
+}
+
+// GetBudgetClient is budget.GetClient, which calls it.
+func (c *Call) GetBudgetClient() *budget.Client { return c.conn.client }
+
+// GetRemoteAddress returns the client's address for ctx, as peer.FromContext has it. It is invalid unless that is a TCP address.
+func GetRemoteAddress(ctx context.Context) netip.AddrPort {
+	if call, found := ctx.Value(callKey{}).(*Call); found {
+		return call.conn.remoteAddress
+	}
+	if remote, found := peer.FromContext(ctx); found {
+		return convertAddress(remote.Addr)
+	}
+	return netip.AddrPort{}
+}
+
+func convertAddress(address net.Addr) netip.AddrPort {
+	tcp, _ := address.(*net.TCPAddr)
+	converted := tcp.AddrPort()
+	return netip.AddrPortFrom(converted.Addr().Unmap(), converted.Port())
 }
 
 // Deadline implements context.Context.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"math"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,8 @@ type connection struct {
 	server *Server
 	socket *netpoll.Socket
 	client *budget.Client
+	// remoteAddress saves each call the cache misses of the peer in ctx.
+	remoteAddress netip.AddrPort
 	// ctx carries the peer and client.
 	ctx            context.Context
 	reader         frameReader
@@ -105,10 +108,10 @@ func newConnection(server *Server, conn net.Conn, client *budget.Client) (*conne
 	now := time.Now()
 	c := &connection{
 		server: server, socket: socket, client: client, ctx: peer.NewContext(budget.WithClient(context.Background(), client), remote),
-		phaseDeadline: now.Add(server.config.HandshakeTimeout),
-		writer:        writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
-		pings:         pingState{lastInputAt: now},
-		shedding:      shedState{openedAt: now},
+		phaseDeadline: now.Add(server.config.HandshakeTimeout), remoteAddress: convertAddress(remote.Addr),
+		writer:   writer{sendWindow: defaultWindowBytes, initialSendWindow: defaultWindowBytes},
+		pings:    pingState{lastInputAt: now},
+		shedding: shedState{openedAt: now},
 	}
 	c.changed.L = &c.mutex
 	c.reader.table.maxBytes = headerTableBytes

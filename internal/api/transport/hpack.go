@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"unique"
 
 	"golang.org/x/net/http2/hpack"
 )
@@ -28,6 +29,18 @@ type tableEntry struct{ name, value string }
 
 func (e tableEntry) getSize() int { return len(e.name) + len(e.value) + entryOverheadBytes }
 
+// shareStrings replaces the strings that each call reads, and most connections have in common, by copies
+// that stay in the processors' caches. Other values can differ in each call, which would make that costly.
+func (e tableEntry) shareStrings() tableEntry {
+	switch e.name {
+	case ":path", "content-type", "te":
+		return tableEntry{unique.Make(e.name).Value(), unique.Make(e.value).Value()}
+	case "grpc-timeout":
+		e.name = "grpc-timeout"
+	}
+	return e
+}
+
 // headerTable is the dynamic table of an HPACK decoder. That of hpack.Decoder also has an encoder's
 // two maps, which triple its memory once a client's values of grpc-timeout have filled it.
 type headerTable struct {
@@ -46,7 +59,7 @@ func (t *headerTable) decodeBlock(block []byte, emit func(hpack.HeaderField)) (i
 		case first&0x80 != 0:
 			entry = t.findEntry(&input, input.readInteger(7))
 		case first&0x40 != 0:
-			entry = t.readLiteral(&input, 6)
+			entry = t.readLiteral(&input, 6).shareStrings()
 			t.addEntry(entry)
 		case first&0x20 != 0:
 			if t.maxBytes = input.readInteger(5); hasField || t.maxBytes > headerTableBytes {

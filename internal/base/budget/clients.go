@@ -179,8 +179,14 @@ func WithClient(ctx context.Context, client *Client) context.Context {
 	return context.WithValue(ctx, clientKey{}, client)
 }
 
+// clientCarrier is a context that knows its Client without a search through its parents.
+type clientCarrier interface{ GetBudgetClient() *Client }
+
 // GetClient returns the Client of ctx, or an unlimited one if it carries none.
 func GetClient(ctx context.Context) *Client {
+	if carrier, found := ctx.(clientCarrier); found {
+		return carrier.GetBudgetClient()
+	}
 	if client, found := ctx.Value(clientKey{}).(*Client); found {
 		return client
 	}
