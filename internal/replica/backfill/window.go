@@ -9,10 +9,10 @@ const (
 	maxWindowChunks = 32
 	// The fastest of samplesPerRound chunks has about the store's least latency, so the rest of its time was spent on the link.
 	samplesPerRound = 16
-	// maxQueueDelay is what the download may add to each request of the log.
-	maxQueueDelay = 10 * time.Millisecond
+	// maxQueueDelay must exceed the variance of that minimum. At 10 ms, the download used half of a link of 125 MB/s.
+	maxQueueDelay = 30 * time.Millisecond
 	// baselineRounds is how long it takes to accept that the store has become slower.
-	baselineRounds = 64
+	baselineRounds = 256
 )
 
 // chunkWindow sizes the chunks in flight so that they fill the link, but no queue stands on it.
@@ -43,7 +43,7 @@ func (w *chunkWindow) addSample(duration time.Duration) {
 	w.minimums = append(w.minimums[max(len(w.minimums)+1-baselineRounds, 0):], w.durations[0])
 	switch {
 	case w.durations[0] > slices.Min(w.minimums)+maxQueueDelay:
-		w.size, w.hasMetQueue = w.size*0.85, true
+		w.size, w.hasMetQueue = w.size*0.93, true
 	case w.hasMetQueue:
 		w.size *= 1.04
 	default:

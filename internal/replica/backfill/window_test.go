@@ -1,0 +1,51 @@
+package backfill
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// The store answers after 20-80 ms, and the responses then share the link equally, as TCP connections do.
+func TestWindowFillsTheLinkWithoutStandingQueue(t *testing.T) {
+	const chunkBytes, step, duration = 2 << 20, 250 * time.Microsecond, 100 * time.Second
+	type transfer struct {
+		startTime, firstByteTime time.Duration
+		remainingBytes           float64
+	}
+	for _, linkRate := range []float64{37.5e6, 125e6, 750e6} {
+		t.Run(fmt.Sprint(linkRate), func(t *testing.T) {
+			random, window := rand.New(rand.NewPCG(1, 2)), newChunkWindow()
+			var transfers []*transfer
+			var nextStartTime time.Duration
+			var chunkCount float64
+			var backlogs []time.Duration
+			for now := time.Duration(0); now < duration; now += step {
+				if float64(len(transfers)) < window.size && now >= nextStartTime {
+					transfers = append(transfers, &transfer{now, now + time.Duration(20+random.IntN(60))*time.Millisecond, chunkBytes})
+					nextStartTime = now + window.getSpacing()
+				}
+				sending := slices.DeleteFunc(slices.Clone(transfers), func(candidate *transfer) bool { return candidate.firstByteTime > now })
+				var backlogBytes float64
+				for _, active := range sending {
+					backlogBytes += active.remainingBytes
+					if active.remainingBytes -= linkRate * step.Seconds() / float64(len(sending)); active.remainingBytes <= 0 {
+						window.addSample(now - active.startTime)
+						chunkCount++
+					}
+				}
+				transfers = slices.DeleteFunc(transfers, func(candidate *transfer) bool { return candidate.remainingBytes <= 0 })
+				backlogs = append(backlogs, time.Duration(backlogBytes/linkRate*float64(time.Second)))
+			}
+			slices.Sort(backlogs)
+			utilization := chunkCount * chunkBytes / linkRate / duration.Seconds()
+			t.Logf("utilization %.2f, backlog p50 %v, p99 %v", utilization, backlogs[len(backlogs)/2], backlogs[len(backlogs)*99/100])
+			assert.Greater(t, utilization, 0.85)
+			assert.Less(t, backlogs[len(backlogs)/2].Seconds(), 0.025+chunkBytes/linkRate)
+		})
+	}
+}
