@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/base/localfs"
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -52,6 +53,10 @@ func (e *StopError) Error() string {
 		repair = "Put the original objects back and start the member again, or give it an empty directory if other members still serve."
 	default:
 		repair = "Give it an empty directory if other members still serve."
+	}
+	if e.Cause.Key == cluster.IdentityKey {
+		// A member that has missed the seal cannot tell, and a rebuild would fork the cluster.
+		repair = "If the cluster was moved and its old prefix deleted, start the member with the new --store. " + repair
 	}
 	return fmt.Sprintf("%v. This member has stopped and has kept %s, which may be the last correct copy of the data. Run `tailrace verify`. %s Otherwise %s",
 		e.Cause, e.directory, repair, formatRebuildAdvice(e.directory, e.Position))
