@@ -65,7 +65,7 @@ const (
 	defaultRangeRead
 	write
 	// A largeWrite gets another copy only if its member is unhealthy. Otherwise it is probably late because
-	// the links are full or the store stalls, and each copy would be sent to all members (journal/feedback-loops.md).
+	// the links are full or the store stalls, and each copy would be sent to all members (journal/flow-control.md).
 	largeWrite
 	callKindCount
 )
