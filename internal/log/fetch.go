@@ -100,7 +100,11 @@ func (p *protocol) computeFetchLimit() uint64 {
 
 // computeFetchTime returns when this member should next fetch s, at or below the frontier.
 func (p *protocol) computeFetchTime(s *slot) time.Duration {
-	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.tailReader.meanEntryBytes)) + p.flow.getMargin()
+	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.tailReader.meanEntryBytes))
+	// Lost downloads look like a queue, so the margin must not postpone their repetition. Surplus ones are cancelled instead.
+	if !s.isOccupied || s.position > p.committed+1 {
+		hedgeDelay += p.flow.getMargin()
+	}
 	switch {
 	case s.isOccupied && s.fetches.lastSentAt < s.fetchAt, s.isOccupied && s.fetches.count == 0:
 		if s.awaitsMessages && p.tree.countGroupMembers() > 1 {

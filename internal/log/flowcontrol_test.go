@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -87,4 +88,14 @@ func TestOvertakenSequenceOfProcessCopyChangesIncarnation(t *testing.T) {
 	require.Len(t, f.cutSequences(), 1)
 	require.False(t, f.checkOwnership(foreign, &pooledBatch{Batch: foreign}))
 	require.NotEqual(t, foreign.ID.Incarnation, f.incarnation)
+}
+
+func TestQueueDelayDoesNotPostponeHedgeOfBlockingDownload(t *testing.T) {
+	f := newWindowFixture(t)
+	s := f.getSlot(1)
+	f.markOccupied(s, 0)
+	s.fetches.observeRequest(f.now)
+	idleFetchTime := f.computeFetchTime(s)
+	f.flow.own.Update(time.Second, f.now)
+	require.Equal(t, idleFetchTime, f.computeFetchTime(s), "the delay may stem from lost downloads")
 }
