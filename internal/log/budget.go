@@ -43,7 +43,7 @@ func (p *protocol) updatePlan() {
 		GroupCount: p.schedule.CountGroups(), ForeignGroupCount: p.contention.countForeignGroups(p.now),
 		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
 		HasForeignSchedule: p.schedule.HasFollowers(), IsRacingObstructed: p.health.losses.IsObstructed(),
-		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay, IsCongested: p.flow.shared.IsCongested(), QueueDelay: p.flow.shared.GetDelay(),
+		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay, IsSaturated: p.flow.shared.IsSaturated(), QueueDelay: p.flow.shared.GetDelay(),
 	}
 	if _, snapshot.HasClone = p.contention.seenAt[p.group.self.ID]; snapshot.HasClone {
 		snapshot.CloneCount = max(len(p.contention.cloneIncarnations), 1)

@@ -20,8 +20,8 @@ const (
 
 // Level follows a queue delay over time. The zero value is an idle link.
 type Level struct {
-	delay, peak               time.Duration
-	updatedAt, congestedUntil time.Duration
+	delay, peak                               time.Duration
+	updatedAt, congestedUntil, saturatedUntil time.Duration
 }
 
 // Update takes the present delay.
@@ -30,6 +30,9 @@ func (l *Level) Update(delay, now time.Duration) {
 	l.delay, l.peak, l.updatedAt = delay, min(max(delay, l.peak-time.Duration(float64(l.peak)*decay)), maxMargin/marginFactor+JitterDelay), now
 	if l.HasQueue() {
 		l.congestedUntil = now + congestionPeriod
+	}
+	if delay >= TargetDelay {
+		l.saturatedUntil = now + congestionPeriod
 	}
 }
 
@@ -41,6 +44,9 @@ func (l *Level) HasQueue() bool { return l.delay >= CongestionDelay }
 
 // IsCongested reports whether redundant data would displace useful data.
 func (l *Level) IsCongested() bool { return l.updatedAt < l.congestedUntil }
+
+// IsSaturated reports whether the windows have recently had to shrink. Busy processors seldom cause such a delay.
+func (l *Level) IsSaturated() bool { return l.updatedAt < l.saturatedUntil }
 
 // GetMargin returns how much longer than on idle links data may take before it is presumed lost.
 func (l *Level) GetMargin() time.Duration {

@@ -80,8 +80,8 @@ type Snapshot struct {
 	PutLatency, PutSpread time.Duration
 	// IsRacingObstructed is from LossMeter.IsObstructed.
 	IsRacingObstructed bool
-	// IsCongested means that bulk data queues on the links that limit the group.
-	IsCongested bool
+	// IsSaturated means that the links limit the group, so that bulk data queues on them.
+	IsSaturated bool
 	// QueueDelay is how long it waits there.
 	QueueDelay time.Duration
 	// PeerDelay is from ComputeUsualDelay.
@@ -203,7 +203,7 @@ func (s Snapshot) ComputePlan() Plan {
 		plan.PollSpacing = computeSpacing(groupRate / float64(len(s.Members)))
 	}
 	plan.OpeningSpacing -= plan.OpeningSpacing / openingToleranceDivisor
-	if s.IsCongested {
+	if s.IsSaturated {
 		plan.RacerCount, plan.Interval = 1, max(plan.Interval, congestedInterval, min(s.QueueDelay/4, maxCongestedInterval))
 		plan.OverlapInterval = max(plan.OverlapInterval, plan.Interval)
 	}
