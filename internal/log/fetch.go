@@ -140,7 +140,7 @@ func (p *protocol) followTail() {
 	interval := min(max((p.now-p.contention.lastSeenAt)/4, p.health.getLatency.getHedgeDelay()/2), idlePollInterval)
 	pollAt := p.tailReader.lastPollAt + interval
 	switch {
-	case p.health.slowdown > 1 && p.checker.IsTailExpiring():
+	case p.health.wasThrottled(p.now) && p.checker.IsTailExpiring():
 		// A scan would cost a store that throttles more requests than these polls do.
 		interval = min(interval, throttledPollInterval)
 		pollAt = p.tailReader.lastPollAt + interval

@@ -22,6 +22,7 @@ const (
 	// From throttlingTimeout after the last 503, the slowdown halves in each slowdownHalfLife.
 	throttlingTimeout = time.Second
 	slowdownHalfLife  = 400 * time.Millisecond
+	throttlingMemory  = 30 * time.Second
 	// idleSlowdownDecay applies at each heartbeat of a member that has left the races. It halves the slowdown in a second.
 	idleSlowdownDecay = 0.93
 )
@@ -125,6 +126,11 @@ func (h *storeHealth) decaySlowdown(elapsed, now time.Duration) {
 	if h.slowdown > 1 && now-h.throttledAt > throttlingTimeout {
 		h.slowdown = max(1, h.slowdown*math.Exp2(-elapsed.Seconds()/slowdownHalfLife.Seconds()))
 	}
+}
+
+// wasThrottled outlasts the slowdown, because an idle member sends few requests that could show whether the throttling goes on.
+func (h *storeHealth) wasThrottled(now time.Duration) bool {
+	return now-h.throttledAt < throttlingMemory
 }
 
 // spansStall reports whether the latency of a request says nothing of later ones, because it has waited for the end of a stall.

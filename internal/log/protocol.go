@@ -93,7 +93,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		window:      window{committed: config.Position, occupiedThrough: config.Position, frontier: config.Position, slots: map[uint64]*slot{}},
 		confirmedAt: distantPast,
 		pool:        batchPool{byID: map[logformat.BatchID]*pooledBatch{}},
-		health:      storeHealth{slowdown: 1, resumedAt: distantPast},
+		health:      storeHealth{slowdown: 1, resumedAt: distantPast, throttledAt: distantPast},
 		contention:  newContention(),
 		opener:      opener{lastOpenAt: distantPast, pacedUntil: distantPast},
 		tailReader:  tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast}},

@@ -66,7 +66,7 @@ func (w *Window) ObserveSend(byteCount int, now time.Duration) {
 
 // ObserveStall has the window grow again from the bytes in flight. The backlog of a stall would fill a size that no commits have confirmed.
 func (w *Window) ObserveStall(inFlightBytes int, now time.Duration) {
-	w.size, w.measuredUntil = min(w.size, float64(max(inFlightBytes, BulkBytes))), now+MemoryPeriod
+	w.size, w.measuredUntil = min(w.size, float64(max(inFlightBytes, minWindowBytes))), now+MemoryPeriod
 }
 
 // ObserveBacklog records that data waits for the window.
