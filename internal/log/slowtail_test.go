@@ -73,16 +73,22 @@ func TestCallsSucceedOnSlowStore(t *testing.T) {
 	}
 }
 
+// The count of one seed ranges from 0 to 25, so the limit is on the mean.
 func TestThrottlingSeldomExpiresTailCheck(t *testing.T) {
-	c := newTestCluster(t, 1)
-	c.run(func(ctx context.Context) {
-		c.startMembers(ctx, 3)
-		c.runLoad(ctx, 5*time.Second, 0.4, 0.4)
-		c.resetMeasurements()
-		c.bucket.Faults.Throttle = 0.8
-		c.runLoad(ctx, 3*time.Minute, 0.4, 0.4)
-	})
-	require.Less(t, c.bucket.RequestCounts[simstore.OperationList], 9, "surveys of 3 members in 3 minutes")
+	const seedCount = 32
+	surveyCount := 0
+	for seed := range uint64(seedCount) {
+		c := newTestCluster(t, seed)
+		c.run(func(ctx context.Context) {
+			c.startMembers(ctx, 3)
+			c.runLoad(ctx, 5*time.Second, 0.4, 0.4)
+			c.resetMeasurements()
+			c.bucket.Faults.Throttle = 0.8
+			c.runLoad(ctx, 3*time.Minute, 0.4, 0.4)
+		})
+		surveyCount += c.bucket.RequestCounts[simstore.OperationList]
+	}
+	require.Less(t, float64(surveyCount)/seedCount, 8.0, "surveys of 3 members in 3 minutes")
 }
 
 // Requests and responses are delayed independently, so the store may evaluate none of a member's requests during an entry's life.
