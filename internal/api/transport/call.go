@@ -151,7 +151,7 @@ func (c *Call) HasMoreInput() bool { return c.hasMoreInput }
 func (c *Call) AfterWrite(observe func(finishedAt time.Time)) { c.afterWrite = observe }
 
 // AllowDelay lets the response wait for up to maxSpacingDelay while the
-// processors are busy, so that it shares a write with other messages.
+// server is busy, so that it shares a write with other messages.
 func (c *Call) AllowDelay() { c.allowsDelay = true }
 
 // Finish ends the call with err or, if that is nil, with response. It is called
@@ -159,7 +159,7 @@ func (c *Call) AllowDelay() { c.allowsDelay = true }
 func (c *Call) Finish(response any, err error) {
 	conn := c.conn
 	if c.method.async != nil {
-		conn.server.load.asyncCallCount.Add(-1)
+		conn.server.load.finishedCallCount.Add(1)
 	}
 	var message outgoingMessage
 	if err == nil && c.stream == nil && !c.isClosed.Load() {
@@ -187,13 +187,13 @@ func (c *Call) Finish(response any, err error) {
 
 // isResponseUrgent lets errors wait too, so that refusals stay cheap in overload.
 func (c *Call) isResponseUrgent(err error) bool {
-	return err == nil && !c.allowsDelay || !c.conn.server.load.hasBusyProcessors()
+	return err == nil && !c.allowsDelay || !c.conn.server.load.isBusy()
 }
 
 func (c *Call) startHandler() {
 	switch method := c.method; {
 	case method.async != nil:
-		c.conn.server.load.asyncCallCount.Add(1)
+		c.conn.server.load.startedCallCount.Add(1)
 		method.async(c)
 	case method.unary != nil:
 		go func() { c.Finish(method.unary(method.service, c, c.Decode, nil)) }()

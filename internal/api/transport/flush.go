@@ -9,7 +9,7 @@ func (c *connection) needsFlush() bool {
 // getFlushPriority spaces the messages of streams, for which no call waits. A
 // backlog takes many writes, so it is spaced only if that saves scarce CPU time.
 func (c *connection) getFlushPriority() flushPriority {
-	if c.hasUrgentOutput || c.hasSendableBacklog() && !c.server.load.hasBusyProcessors() {
+	if c.hasUrgentOutput || c.hasSendableBacklog() && !c.server.load.isBusy() {
 		return priorityUrgent
 	}
 	return prioritySpaced

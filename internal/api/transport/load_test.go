@@ -8,18 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestInputIsBatchedOnlyWithBusyProcessorsAndWaitingCalls(t *testing.T) {
+func TestInputIsBatchedOnlyUnderLoadAndWithWaitingCalls(t *testing.T) {
 	var monitor loadMonitor
 	now, cpuTime := time.Now(), time.Hour
-	monitor.measureProcessors(now, cpuTime)
-	shouldBatch := func(processorShare float64, callCount int64) bool {
+	monitor.measureLoad(now, cpuTime)
+	getInterval := func(processorShare float64, callRate, waitingCount int64) time.Duration {
+		monitor.finishedCallCount.Store(monitor.startedCallCount.Add(callRate) - waitingCount)
 		now, cpuTime = now.Add(time.Second), cpuTime+time.Duration(processorShare*float64(runtime.GOMAXPROCS(0))*float64(time.Second))
-		monitor.measureProcessors(now, cpuTime)
-		monitor.asyncCallCount.Store(callCount)
-		return monitor.getBatchInterval() > 0
+		monitor.measureLoad(now, cpuTime)
+		return monitor.getBatchInterval()
 	}
-	require.False(t, shouldBatch(0.2, 10_000))
-	require.True(t, shouldBatch(0.8, 10_000))
-	require.False(t, shouldBatch(0.8, 16))
-	require.False(t, shouldBatch(0.2, 10_000))
+	require.Zero(t, getInterval(0.2, batchedCallRate-1, 10_000))
+	require.Equal(t, busyBatchInterval, getInterval(0.8, 1000, 10_000))
+	require.Zero(t, getInterval(0.8, busyCallRate, 16))
+	require.Equal(t, busyBatchInterval, getInterval(0.2, busyCallRate, 10_000))
+	require.Equal(t, batchInterval, getInterval(0.2, batchedCallRate, 10_000))
+	require.False(t, monitor.isBusy(), "reads are not spaced at that rate")
+	require.Zero(t, getInterval(0.2, busyCallRate, 16))
+	require.False(t, monitor.isBusy(), "a closed loop of stale reads is not spaced")
+	require.Zero(t, getInterval(0.2, 1000, 10_000))
 }

@@ -53,7 +53,7 @@ func (s *Server) runSweeps() {
 	defer s.poller.Close()
 	for checkedAt := time.Now(); !s.hasStopped(); {
 		now := <-ticker.C
-		s.load.measureProcessors(now, cputime.Read())
+		s.load.measureLoad(now, cputime.Read())
 		if interval := s.config.KeepaliveInterval; interval > 0 && now.Sub(checkedAt) >= interval/keepaliveCheckCount {
 			checkedAt = now
 			s.visitConnections((*connection).startSweeps)
