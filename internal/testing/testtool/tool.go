@@ -88,7 +88,8 @@ func installLocked(root, executable, target string, isImmutable bool) error {
 	if _, err := os.Stat(executable); err == nil && isImmutable {
 		return nil
 	}
-	command := exec.Command("go", "install", "-buildvcs=false", target)
+	// A profile-guided build shares no package with the tests, and would take minutes of their timeouts.
+	command := exec.Command("go", "install", "-buildvcs=false", "-pgo=off", target)
 	command.Dir, command.Env = root, append(os.Environ(), "GOBIN="+directory)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("go install %s: %w\n%s", target, err, output)
