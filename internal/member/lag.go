@@ -253,7 +253,7 @@ func (m *member) logLag(g *generation, reason error, mustLeave bool, census lagC
 	}
 	cause := "entries arrive late: check the network to the store and the peers"
 	if time.Duration(g.lag.applyLag.Load()) >= caughtUpLag {
-		cause = "apply is slow or stalled: check the disk of --data-dir, and the CPU"
+		cause = "apply is slow or stalled: check the disk of --data-dir, and the CPU; during a download, also the object store"
 	}
 	// It is no error, because a slow store or host has this effect too, and the member recovers by itself.
 	m.logger.Warn(fmt.Sprintf("%v; %s", errLagging, action), "cause", cause, "lag", g.lag.getLag().Round(time.Millisecond),

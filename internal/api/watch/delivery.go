@@ -86,8 +86,12 @@ func (s *stream) deliverRound(ctx context.Context) error {
 	return s.reportProgress(revision, isComplete)
 }
 
-// fetchRetryDelay follows a failure to fetch a value of a partial state.
-const fetchRetryDelay = 10 * time.Millisecond
+// waitAfterFailedFetch reports whether to repeat a read of a partial state. The watcher
+// then falls behind, whereas an error would make the client create all watchers of the stream again.
+func waitAfterFailedFetch(ctx context.Context, err error) (mustRepeat bool) {
+	const retryDelay = 10 * time.Millisecond
+	return errors.Is(err, mvcc.ErrValueUnavailable) && scheduler.System{}.Sleep(ctx, retryDelay) == nil
+}
 
 // deliver sends w's events in a prefix of span, and returns the rest of span.
 func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (rest revisionSpan, err error) {
@@ -101,7 +105,10 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 	c := &s.collector
 	defer c.reset()
 	if w.options.startsAtCreation && span.first == w.startRevision {
-		return revisionSpan{first: span.first + 1, last: span.last}, s.deliverCreationRevision(ctx, w)
+		if err = s.deliverCreationRevision(ctx, w); waitAfterFailedFetch(ctx, err) {
+			return span, nil
+		}
+		return revisionSpan{first: span.first + 1, last: span.last}, err
 	}
 	collected, isCompacted := span, span.first < w.options.compactedRevision
 	if isCompacted {
@@ -111,9 +118,8 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 	if errors.Is(err, mvcc.ErrCompacted) || isCompacted && (len(c.events) > 0 || c.isBeforeLargeRevision) {
 		return revisionSpan{}, s.stopCompactedWatcher(w)
 	}
-	if errors.Is(err, mvcc.ErrValueUnavailable) {
-		// The watcher falls behind. An error would make the client create all watchers of the stream again.
-		return span, scheduler.System{}.Sleep(ctx, fetchRetryDelay)
+	if waitAfterFailedFetch(ctx, err) {
+		return span, nil
 	}
 	if err != nil {
 		return revisionSpan{}, err

@@ -74,6 +74,13 @@ func (r *largeRevision) release() {
 // loadPage returns a page whose predecessors have been loaded. The page is nil
 // if needsEvents is false and its record is known.
 func (r *largeRevision) loadPage(ctx context.Context, index int, needsEvents bool) (page *expansion, record pageRecord, err error) {
+	for mustRepeat := true; mustRepeat; mustRepeat = waitAfterFailedFetch(ctx, err) {
+		page, record, err = r.tryLoadPage(ctx, index, needsEvents)
+	}
+	return page, record, err
+}
+
+func (r *largeRevision) tryLoadPage(ctx context.Context, index int, needsEvents bool) (page *expansion, record pageRecord, err error) {
 	// The wait for memory is outside mutex, so that one connection delays no other.
 	release, err := r.hub.reserveRead(ctx)
 	if err != nil {

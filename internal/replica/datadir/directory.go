@@ -201,9 +201,9 @@ func (d *Directory) ReadReplayBaseID() (replayBaseID uint64, isSet bool) {
 	return replayBaseID, errors.Join(err, file.Close()) == nil
 }
 
-// setStateAside keeps the state until the member serves again, because the log
-// above a checkpoint may turn out to be incomplete. If an earlier state is still kept,
-// this one has never served, and a checkpoint and the log reproduce it.
+// setStateAside keeps the state until the member serves again with all data, because the checkpoint or
+// the log above it may turn out to be incomplete. If an earlier state is still kept,
+// this one has never served or is partial, and a checkpoint and the log reproduce it.
 func (d *Directory) setStateAside() error {
 	hasReplaced, err := d.checkExists(ReplacedName)
 	if err != nil {

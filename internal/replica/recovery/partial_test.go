@@ -278,3 +278,23 @@ func TestPartialStateIsNotTakenForAWholeOne(t *testing.T) {
 		require.ErrorContains(f.t, err, `invalid marker filename: "partial-download"`)
 	})
 }
+
+func TestUsableStateIsReplacedOnlyByAWholeCheckpoint(t *testing.T) {
+	runPartialFixture(t, func(f *partialFixture) {
+		f.finishDownload(1)
+		f.logRetention, f.checkpointInterval = time.Hour, 20*time.Second
+		f.whole.stop()
+		f.startMember(f.whole)
+		f.writeUntil(f.whole, "the member serves", func() bool { return f.whole.replica != nil })
+		f.partial.stop()
+		f.writeFor(f.whole, 4*time.Minute)
+		f.whole.stop()
+		for _, key := range slices.DeleteFunc(f.bucket.ListKeys("checkpoints/data/"), func(key string) bool { return !isValueChunk(key) || !strings.HasSuffix(key, ".5") }) {
+			f.bucket.Set(key, nil)
+		}
+		f.startMember(f.partial)
+		f.writeUntil(f.partial, "the member serves", func() bool { return f.partial.replica != nil })
+		f.requireLargeValues()
+		require.Equal(f.t, 1, f.partial.log.countMessages("no later checkpoint could be restored"))
+	})
+}

@@ -150,7 +150,12 @@ func (d *Database) downloadIncoming(ctx context.Context, manifest checkpoint.Man
 	if usage, err := d.config.Directory.FS().GetDiskUsage(d.config.Directory.Path()); err == nil && usage.AvailBytes < uint64(manifest.GetSize()) {
 		return fmt.Errorf("%w: checkpoint %d has %d bytes, and %d are available", syscall.ENOSPC, manifest.ID, manifest.GetSize(), usage.AvailBytes)
 	}
-	err := d.config.Source.CreatePartialDatabase(ctx, manifest, d.config.Directory.FS(), d.config.Directory.GetPath(datadir.IncomingName))
+	createDatabase := d.config.Source.CreatePartialDatabase
+	if d.machine != nil && d.machine.Position() > 0 && d.truncatedPosition == 0 && !d.machine.Store().IsPartial() {
+		// This state and the log may be the only intact copy, which only a whole checkpoint may replace.
+		createDatabase = d.config.Source.CreateDatabase
+	}
+	err := createDatabase(ctx, manifest, d.config.Directory.FS(), d.config.Directory.GetPath(datadir.IncomingName))
 	if err == nil {
 		err = d.checkIncoming(ctx, manifest)
 	}

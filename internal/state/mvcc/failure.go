@@ -48,7 +48,9 @@ func (s *Store) fail(err error) error {
 	if !errors.Is(err, ErrStorage) && s.failure.CompareAndSwap(nil, &failure) {
 		// Waiters wake last, so that in a simulation they do not run beside OnFailure.
 		defer close(s.failed)
-		s.options.Logger.Error("local storage failed", "directory", s.options.Directory, "error", err)
+		if !errors.Is(err, ErrDownloadStopped) { // What has stopped the download is reported by itself.
+			s.options.Logger.Error("local storage failed", "directory", s.options.Directory, "error", err)
+		}
 		if s.options.OnFailure != nil {
 			s.options.OnFailure(failure)
 		}
