@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -31,6 +33,8 @@ type candidate struct {
 	createRevision int64
 	isOwner        bool
 	header         *pb.ResponseHeader
+	// repeatCreation, unless nil, repeats under its request ID a write that may still create the key.
+	repeatCreation func(context.Context) error
 }
 
 // acquire runs attempt, which sets createRevision and header once key is the owner.
@@ -58,6 +62,9 @@ func (c *candidate) acquire(ctx context.Context, attempt func() error) error {
 
 func (c *candidate) campaign(ctx context.Context, value string) error {
 	return c.acquire(ctx, func() error {
+		if c.hasWrappedKV() {
+			return c.campaignThroughKV(ctx, value)
+		}
 		request := appendBytesField(appendIntegerField(appendBytesField(nil, 1, []byte(c.name)), 2, int64(c.session.Lease())), 3, []byte(value))
 		header, fields, err := c.invokeService(ctx, campaignMethod, request)
 		if err != nil {
@@ -73,8 +80,40 @@ func (c *candidate) campaign(ctx context.Context, value string) error {
 	})
 }
 
+// hasWrappedKV reports a KV such as that of package namespace, whose keys differ from those that the service would use.
+func (c *candidate) hasWrappedKV() bool {
+	return reflect.TypeOf(c.session.Client().KV) != reflect.TypeOf(clientv3.NewKVFromKVClient(nil, nil))
+}
+
+func (c *candidate) campaignThroughKV(ctx context.Context, value string) error {
+	election := concurrency.NewElection(c.session, c.name)
+	if err := election.Campaign(ctx, value); err != nil {
+		return err
+	}
+	// Campaign also returns if the session has ended meanwhile.
+	response, err := c.session.Client().Txn(ctx).If(c.compareCreateRevision(election.Rev())).Commit()
+	if err != nil {
+		return err
+	}
+	if !response.Succeeded {
+		return concurrency.ErrSessionExpired
+	}
+	c.createRevision, c.header = election.Rev(), response.Header
+	return nil
+}
+
+func (c *candidate) compareCreateRevision(revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.CreateRevision(c.key), "=", revision)
+}
+
 func (c *candidate) release(ctx context.Context) error {
 	c.isOwner = false
+	if c.repeatCreation != nil {
+		if err := c.repeatCreation(ctx); isUnsettled(ctx, err) {
+			return err
+		}
+		c.repeatCreation = nil
+	}
 	if c.createRevision == 0 {
 		response, err := c.session.Client().Get(ctx, c.key, clientv3.WithKeysOnly())
 		if err != nil {
@@ -86,13 +125,32 @@ func (c *candidate) release(ctx context.Context) error {
 		}
 		c.createRevision = response.Kvs[0].CreateRevision
 	}
-	leader := appendIntegerField(appendBytesField(nil, 2, []byte(c.key)), 3, c.createRevision)
-	header, _, err := c.invokeService(ctx, resignMethod, appendBytesField(nil, 1, leader))
+	header, err := c.deleteKey(ctx)
 	if err == nil {
 		c.header = header
 		c.forgetKey()
 	}
 	return err
+}
+
+func (c *candidate) deleteKey(ctx context.Context) (*pb.ResponseHeader, error) {
+	if c.hasWrappedKV() {
+		response, err := c.session.Client().Txn(ctx).If(c.compareCreateRevision(c.createRevision)).Then(clientv3.OpDelete(c.key)).Commit()
+		return (*pb.TxnResponse)(response).GetHeader(), err
+	}
+	leader := appendIntegerField(appendBytesField(nil, 2, []byte(c.key)), 3, c.createRevision)
+	header, _, err := c.invokeService(ctx, resignMethod, appendBytesField(nil, 1, leader))
+	return header, err
+}
+
+// isUnsettled reports an error of clientv3 after which an attempt of the write may still apply.
+func isUnsettled(ctx context.Context, err error) bool {
+	code := status.Code(err)
+	if etcdError, isEtcdError := errors.AsType[rpctypes.EtcdError](err); isEtcdError {
+		code = etcdError.Code()
+	}
+	return err != nil && (ctx.Err() != nil || errors.Is(err, rpctypes.ErrTimeout) || errors.Is(err, rpctypes.ErrTooManyRequests) ||
+		code == codes.Unavailable || code == codes.DeadlineExceeded)
 }
 
 func (c *candidate) forgetKey() { c.key, c.createRevision, c.isOwner = "", 0, false }

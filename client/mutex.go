@@ -3,13 +3,15 @@ package client
 import (
 	"context"
 
+	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 )
 
 // Mutex replaces concurrency.Mutex, whose keys and errors it has, so both exclude each other.
-// Its waiters wait on a member, so a hand-off takes one round trip to the store instead of three.
+// Its waiters wait on a member, so a hand-off takes one round trip to the store instead of three,
+// unless the client's KV is wrapped, as by package namespace.
 // It is not safe for concurrent use, and must not share both its session and its name with another mutex.
 type Mutex struct {
 	candidate candidate
@@ -32,8 +34,16 @@ func (m *Mutex) TryLock(ctx context.Context) error {
 		// The put also keeps the withdrawal of an earlier, failed Lock from deleting the key.
 		put := clientv3.OpPut(c.key, "", clientv3.WithLease(c.session.Lease()))
 		isFree := clientv3.Compare(clientv3.CreateRevision(c.name+"/"), "=", 0).WithPrefix()
-		response, err := client.Txn(ctx).If(isFree).Then(put).Else(clientv3.OpGet(c.key, clientv3.WithCountOnly())).Commit()
-		if err != nil {
+		requestID, countOwnKey := uuid.Must(uuid.NewV7()).String(), clientv3.OpGet(c.key, clientv3.WithCountOnly())
+		var response *clientv3.TxnResponse
+		create := func(ctx context.Context) (err error) {
+			response, err = client.Txn(WithRequestID(ctx, requestID)).If(isFree).Then(put).Else(countOwnKey).Commit()
+			return err
+		}
+		if err := create(ctx); err != nil {
+			if isUnsettled(ctx, err) && !c.isOwner {
+				c.repeatCreation = create
+			}
 			return err
 		}
 		if response.Succeeded {
@@ -58,7 +68,7 @@ func (m *Mutex) renewOwnership(ctx context.Context, put clientv3.Op) error {
 		return concurrency.ErrLocked
 	}
 	revision := owners.Kvs[0].CreateRevision
-	response, err := c.session.Client().Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(c.key), "=", revision)).Then(put).Commit()
+	response, err := c.session.Client().Txn(ctx).If(c.compareCreateRevision(revision)).Then(put).Commit()
 	if err != nil {
 		return err
 	}
@@ -82,7 +92,7 @@ func (m *Mutex) IsOwner() clientv3.Cmp {
 	if !m.candidate.isOwner {
 		return clientv3.Compare(clientv3.CreateRevision(m.candidate.name+"/"), "=", -1)
 	}
-	return clientv3.Compare(clientv3.CreateRevision(m.candidate.key), "=", m.candidate.createRevision)
+	return m.candidate.compareCreateRevision(m.candidate.createRevision)
 }
 
 // Key returns the key of the session, or "" after Unlock.

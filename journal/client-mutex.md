@@ -26,3 +26,9 @@ The Lock and Election services need only the release, but Go programs had no con
 `TryLock` also creates its key only if the name is free, so a refused attempt writes nothing, where the stock one writes and deletes.
 
 `go test ./tests/locks -run '^$' -bench HandOffs -benchtime 1x` measures both kinds; [the release's figures](release-0.4.md) have the result.
+
+## What the independent check found
+
+- **Two owners under `namespace.NewKV`.** `TryLock` and the stock mutex went through the wrapped KV, and `Lock` through the connection, without the prefix. The prefix is not exported,
+  so a client whose KV has any other type than clientv3's own now campaigns and releases through that KV.
+- **A `TryLock` that timed out kept the lock** in 4 of 40 attempts at a timeout of 10 ms: the cleanup's read overtook the transaction. The transaction now has a request ID, and the cleanup repeats it first.

@@ -11,8 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/client/v3/namespace"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
@@ -123,11 +125,11 @@ func TestMutexSurvivesLostAndLateCalls(t *testing.T) {
 		if faultyMethod == "" || !strings.HasSuffix(method, faultyMethod) {
 			return invoke(callCtx, method, request, response, conn, options...)
 		}
-		faultyMethod, sendLateCall = "", func() error { return invoke(ctx, method, request, response, conn) }
+		faultyMethod, sendLateCall = "", func() error { return invoke(context.WithoutCancel(callCtx), method, request, response, conn) }
 		if strings.HasSuffix(method, "Campaign") {
 			require.NoError(t, sendLateCall())
 		}
-		return errors.New("the outcome is unknown")
+		return rpctypes.ErrGRPCTimeout
 	}
 	etcd := testcluster.NewClient(t, clientv3.Config{Endpoints: c.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(intercept)}})
 	m := client.NewMutex(newSession(t, etcd), "name")
@@ -135,6 +137,11 @@ func TestMutexSurvivesLostAndLateCalls(t *testing.T) {
 	faultyMethod = "Campaign"
 	require.Error(t, m.Lock(ctx))
 	require.Zero(t, countKeys(ctx, t, etcd, "name/"), "a lost response leaves no owner")
+
+	faultyMethod = "Txn"
+	require.Error(t, m.TryLock(ctx))
+	require.NoError(t, sendLateCall())
+	require.Zero(t, countKeys(ctx, t, etcd, "name/"), "a late TryLock creates no key")
 
 	require.NoError(t, m.Lock(ctx))
 	faultyMethod = "Resign"
@@ -175,4 +182,23 @@ func TestElectionAlternatesWithTheStockOne(t *testing.T) {
 	require.ErrorIs(t, election.Proclaim(ctx, "late"), concurrency.ErrElectionNotLeader)
 	require.NoError(t, election.Resign(ctx))
 	require.Equal(t, int64(1), countKeys(ctx, t, etcd, "name/"))
+}
+
+func TestMutexesExcludeEachOtherInNamespace(t *testing.T) {
+	ctx := startTest(t)
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	etcd := c.NewClient()
+	etcd.KV, etcd.Watcher, etcd.Lease = namespace.NewKV(etcd.KV, "app/"), namespace.NewWatcher(etcd.Watcher, "app/"), namespace.NewLease(etcd.Lease, "app/")
+	for kind, newMutex := range mutexKinds {
+		owner := newMutex(newSession(t, etcd), kind)
+		require.NoError(t, owner.TryLock(ctx))
+		waitCtx, cancel := context.WithTimeout(ctx, time.Second)
+		require.Error(t, newMutex(newSession(t, etcd), kind).Lock(waitCtx), "%s: Lock returned while another session owns the mutex", kind)
+		cancel()
+		require.NoError(t, owner.Unlock(ctx))
+		require.NoError(t, owner.Lock(ctx))
+		require.True(t, checkOwnership(ctx, t, etcd, owner))
+		require.NoError(t, owner.Unlock(ctx))
+		require.Zero(t, countKeys(ctx, t, etcd, kind+"/"), "%s: keys after Unlock", kind)
+	}
 }
