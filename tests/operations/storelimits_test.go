@@ -151,6 +151,9 @@ func TestFullBucketIsTruncatedAfterRecoveryWindow(t *testing.T) {
 func TestBucketFarBeyondQuotaLosesOnlyExpiredCheckpoints(t *testing.T) {
 	t.Parallel()
 	c := fillBucket(t, "s3", func(int64) int64 { return 1 })
+	// The bucket can become full between the commit of a checkpoint and its listing.
+	verified := c.listObjects("checkpoints/verified/")
+	require.NoError(t, c.bucket.Delete(t.Context(), verified[len(verified)-1].Key))
 	firstEntryKey := c.listObjects("log/")[0].Key
 	testassert.WaitUntil(t, "expired checkpoints are deleted", func() bool { return len(c.listObjects("checkpoints/retained/")) <= 1 })
 	assert.Equal(t, firstEntryKey, c.listObjects("log/")[0].Key, "no entry is deleted without its retirement record")

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
@@ -20,7 +22,7 @@ func (r *Repository) Reconcile(ctx context.Context, log Log, current catalog.Cat
 }
 
 // ReconcileUnlessFull is Reconcile for a task that also truncates the log, and so must not wait
-// for space. It returns objectstore.ErrFull, and deletes nothing, if it cannot list a checkpoint.
+// for space. If it cannot list a checkpoint, it keeps the listed ones whole, and returns objectstore.ErrFull.
 func (r *Repository) ReconcileUnlessFull(ctx context.Context, log Log, current catalog.Catalog) error {
 	return r.reconcileWith(ctx, log, current, func(ctx context.Context, key string, body []byte) (bool, error) {
 		return false, r.store.PutUnlessFull(ctx, key, body)
@@ -28,6 +30,16 @@ func (r *Repository) ReconcileUnlessFull(ctx context.Context, log Log, current c
 }
 
 func (r *Repository) reconcileWith(ctx context.Context, log Log, current catalog.Catalog, writeObject objectWriter) error {
+	// A full bucket gets room for a listing only from the deletions below.
+	var isListingIncomplete atomic.Bool
+	listCheckpoint := func(ctx context.Context, key string, manifest Manifest) error {
+		err := r.writeManifest(ctx, writeObject, key, manifest)
+		if errors.Is(err, objectstore.ErrFull) {
+			isListingIncomplete.Store(true)
+			return nil
+		}
+		return err
+	}
 	listedIDs, err := r.ListVerified(ctx)
 	if err != nil {
 		return err
@@ -37,6 +49,14 @@ func (r *Repository) reconcileWith(ctx context.Context, log Log, current catalog
 		return err
 	}
 	referencedKeys := map[string]bool{}
+	keepObjects := func(id uint64, manifest Manifest) {
+		referencedKeys[formatManifestKey(id)] = true
+		for _, file := range manifest.Files {
+			for index := range file.countChunks() {
+				referencedKeys[file.formatChunkKey(index)] = true
+			}
+		}
+	}
 	for _, checkpoint := range current.Verified {
 		manifest, err := r.ReadManifest(ctx, checkpoint.ID)
 		if err == nil && !checkpoint.IsDamaged {
@@ -56,16 +76,11 @@ func (r *Repository) reconcileWith(ctx context.Context, log Log, current catalog
 			return err
 		}
 		if !checkpoint.IsDamaged && !slices.Contains(listedIDs, checkpoint.ID) {
-			if err := r.writeManifest(ctx, writeObject, FormatVerifiedKey(checkpoint.ID), manifest); err != nil {
+			if err := listCheckpoint(ctx, FormatVerifiedKey(checkpoint.ID), manifest); err != nil {
 				return err
 			}
 		}
-		referencedKeys[formatManifestKey(checkpoint.ID)] = true
-		for _, file := range manifest.Files {
-			for index := range file.countChunks() {
-				referencedKeys[file.formatChunkKey(index)] = true
-			}
-		}
+		keepObjects(checkpoint.ID, manifest)
 	}
 
 	if len(current.Verified) > 0 && current.GetNewest().ID == 0 {
@@ -73,13 +88,20 @@ func (r *Repository) reconcileWith(ctx context.Context, log Log, current catalog
 	}
 
 	isFinished := func(id uint64) bool { return id <= current.LastID && id != current.Pending.ID }
-	garbageKeys, isRetained, err := r.reconcileRetained(ctx, current, isFinished, writeObject)
+	garbageKeys, isRetained, err := r.reconcileRetained(ctx, current, isFinished, listCheckpoint)
 	if err != nil {
 		return err
 	}
 	for _, id := range listedIDs {
-		if isFinished(id) && !current.Contains(id) {
+		if !isFinished(id) || current.Contains(id) {
+			continue
+		}
+		if !isListingIncomplete.Load() {
 			garbageKeys = append(garbageKeys, FormatVerifiedKey(id))
+		} else if manifest, err := r.ReadManifest(ctx, id); err == nil {
+			keepObjects(id, manifest)
+		} else if !errors.Is(err, ErrDamaged) {
+			return err
 		}
 	}
 	for _, object := range listing.objects {
@@ -87,7 +109,10 @@ func (r *Repository) reconcileWith(ctx context.Context, log Log, current catalog
 			garbageKeys = append(garbageKeys, object.Key)
 		}
 	}
-	return r.store.DeleteGarbage(ctx, garbageKeys, nil)
+	if err := r.store.DeleteGarbage(ctx, garbageKeys, nil); err != nil || !isListingIncomplete.Load() {
+		return err
+	}
+	return objectstore.ErrFull
 }
 
 // Withdraw hides checkpoint id from restores, and has it replaced. It is for a

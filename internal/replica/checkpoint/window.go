@@ -58,9 +58,12 @@ func (r *Repository) listNextData(ctx context.Context, current catalog.Catalog) 
 	return listing, nil
 }
 
+// listingWriter stores the copy of manifest by which readers find its checkpoint.
+type listingWriter func(ctx context.Context, key string, manifest Manifest) error
+
 // reconcileRetained lists each retained checkpoint of current for readers. It returns the keys
 // that list released ones, and a test for the objects that retained checkpoints reference.
-func (r *Repository) reconcileRetained(ctx context.Context, current catalog.Catalog, isFinished func(id uint64) bool, writeObject objectWriter) (garbageKeys []string, isRetained func(key string) bool, err error) {
+func (r *Repository) reconcileRetained(ctx context.Context, current catalog.Catalog, isFinished func(id uint64) bool, listCheckpoint listingWriter) (garbageKeys []string, isRetained func(key string) bool, err error) {
 	listedIDs, err := r.ListRetained(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -71,7 +74,7 @@ func (r *Repository) reconcileRetained(ctx context.Context, current catalog.Cata
 			garbageKeys = append(garbageKeys, FormatRetainedKey(id))
 		}
 	}
-	fileKeysByID, err := r.loadRetainedFiles(ctx, current.Retained, listedIDs, writeObject)
+	fileKeysByID, err := r.loadRetainedFiles(ctx, current.Retained, listedIDs, listCheckpoint)
 	referenced := map[fileKey]bool{}
 	for keys := range maps.Values(fileKeysByID) {
 		for _, key := range keys {
@@ -86,7 +89,7 @@ func toFileKey(key string) fileKey { return unique.Make(key[:strings.LastIndexBy
 
 // loadRetainedFiles reads only the manifests that are not cached, or not in listedIDs. It omits a
 // checkpoint without an intact manifest, which is released or cannot be restored.
-func (r *Repository) loadRetainedFiles(ctx context.Context, retained []catalog.RetainedCheckpoint, listedIDs []uint64, writeObject objectWriter) (map[uint64][]fileKey, error) {
+func (r *Repository) loadRetainedFiles(ctx context.Context, retained []catalog.RetainedCheckpoint, listedIDs []uint64, listCheckpoint listingWriter) (map[uint64][]fileKey, error) {
 	r.window.mutex.Lock()
 	cached := r.window.fileKeysByID
 	r.window.mutex.Unlock()
@@ -113,7 +116,7 @@ func (r *Repository) loadRetainedFiles(ctx context.Context, retained []catalog.R
 		if slices.Contains(listedIDs, id) {
 			return nil
 		}
-		return r.writeManifest(ctx, writeObject, FormatRetainedKey(id), manifest)
+		return listCheckpoint(ctx, FormatRetainedKey(id), manifest)
 	})
 	if err != nil {
 		return nil, err
