@@ -20,14 +20,14 @@ type benchFlags struct {
 	dataSize    string
 	shard       string
 	memoryLimit string
-	caFile      string
+	tls         tlsfiles.ClientFlags
 }
 
 func (b *benchFlags) addConnectionFlags(flags *pflag.FlagSet) {
 	c := &b.config
 	flags.SortFlags = false
 	flags.StringSliceVar(&c.Endpoints, "endpoints", c.Endpoints, "comma-separated host:port of each member")
-	flags.StringVar(&b.caFile, "cacert", "", "use TLS, and trust the CAs in this PEM `file`")
+	b.tls.AddFlags(flags, "")
 	flags.StringVar(&c.Password, "password", "", "authenticate, with the root `password` that enable-auth set; prefer TAILRACE_PASSWORD")
 	flags.IntVar(&c.UserCount, "users", c.UserCount, "distinct password users, which the clients take in turn")
 }
@@ -136,8 +136,8 @@ func (b *benchFlags) buildConfig(flags *pflag.FlagSet) (workload.Config, error) 
 		}
 		config.KeyCount = int(size) / max(config.ValueSize, 1)
 	}
-	if b.caFile != "" {
-		credentials, err := (&tlsfiles.ClientFlags{TrustedCAFile: b.caFile}).Load()
+	if b.tls.HasFiles() {
+		credentials, err := b.tls.Load()
 		if err != nil {
 			return config, err
 		}

@@ -20,6 +20,9 @@ func (f *clientFlags) connectToResponding(ctx context.Context) (_ *clientv3.Clie
 	if len(f.config.Endpoints) <= 1 {
 		return f.connect(ctx)
 	}
+	if _, err := f.appendTLSOption(nil, nil); err != nil {
+		return nil, err
+	}
 	results := make(chan probeResult, len(f.config.Endpoints))
 	for _, endpoint := range f.config.Endpoints {
 		go func() { results <- f.probeEndpoint(ctx, endpoint) }()

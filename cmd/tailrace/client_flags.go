@@ -8,12 +8,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/pflag"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/base/tlsfiles"
@@ -27,9 +30,11 @@ const keepaliveInterval, keepaliveTimeout = 10 * time.Second, 10 * time.Second
 type clientFlags struct {
 	config clientv3.Config
 	tls    tlsfiles.ClientFlags
-	user   string
-	prefix string
-	guard  clusterGuard
+	// loadTLS reads the files once for all endpoints, because they may be pipes.
+	loadTLS func() (tlsfiles.ClientCredentials, error)
+	user    string
+	prefix  string
+	guard   clusterGuard
 	// requiresCurrentMember makes connectToResponding omit an endpoint until it answers a linearizable read.
 	requiresCurrentMember bool
 	// hasNoCallTimeout is for a command that must outlast any outage of its endpoints.
@@ -53,7 +58,8 @@ func addPrefixedClientFlags(flags *pflag.FlagSet, prefix string, defaultEndpoint
 	f := &clientFlags{prefix: prefix, config: clientv3.Config{Logger: zap.NewNop(), DialKeepAliveTime: keepaliveInterval, DialKeepAliveTimeout: keepaliveTimeout}}
 	flags.StringSliceVar(&f.config.Endpoints, prefix+"endpoints", defaultEndpoints, endpointsUsage)
 	f.tls.AddFlags(flags, prefix)
-	flags.StringVar(&f.user, prefix+"user", "", "`name[:password]` of a user with the root role")
+	f.loadTLS = sync.OnceValues(f.tls.Load)
+	flags.StringVar(&f.user, prefix+"user", "", "`name[:password]` of the user")
 	flags.StringVar(&f.config.Password, prefix+"password", "", "`password` of --"+prefix+"user; prefer "+commandline.FormatVariableName(prefix+"password"))
 	flags.DurationVar(&f.config.DialTimeout, prefix+"dial-timeout", 10*time.Second, "`timeout` for the first response")
 	return f
@@ -68,7 +74,7 @@ func (f *clientFlags) appendTLSOption(options []grpc.DialOption, endpoints []str
 	if !f.tls.HasFiles() {
 		return options, nil
 	}
-	credentials, err := f.tls.Load()
+	credentials, err := f.loadTLS()
 	if err != nil || len(endpoints) > 0 && strings.HasPrefix(endpoints[0], "http://") {
 		return options, err
 	}
@@ -107,6 +113,16 @@ func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client
 	if (config.Username == "") != (config.Password == "") {
 		return nil, fmt.Errorf("--%suser %q and --%[1]spassword must be set together", f.prefix, config.Username)
 	}
+	// clientv3 replaces gRPC's reason for a failed connection, such as an unknown CA, with the error of the context.
+	var lastTimeout atomic.Pointer[status.Status]
+	config.DialOptions = append(config.DialOptions, grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			err := invoke(ctx, method, request, response, conn, options...)
+			if status.Code(err) == codes.DeadlineExceeded {
+				lastTimeout.Store(status.Convert(err))
+			}
+			return err
+		}))
 	if client, err = clientv3.New(config); err == nil {
 		ctx, cancel := context.WithTimeout(ctx, config.DialTimeout)
 		defer cancel()
@@ -114,6 +130,9 @@ func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client
 			return client, nil
 		}
 		client.Close()
+	}
+	if reason := lastTimeout.Load().Message(); reason != "" && reason != err.Error() {
+		err = fmt.Errorf("%w: %s", err, reason)
 	}
 	return nil, fmt.Errorf("connect to %s (check --%sendpoints, the TLS flags and --%[2]suser): %w", strings.Join(config.Endpoints, ","), f.prefix, err)
 }

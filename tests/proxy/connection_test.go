@@ -43,6 +43,10 @@ func TestProxyAndToolsFollowTheCAFile(t *testing.T) {
 	}
 	require.Contains(t, testassert.RequireOK(runTool("settings"))(t), "feature-version")
 
+	output, err := runTool("settings", "--dial-timeout", "5s", "--user", "user:password", "--cacert", testcert.NewAuthority(t).CertificateFile)
+	require.Error(t, err)
+	require.Contains(t, output, "unknown authority")
+
 	require.NoError(t, os.WriteFile(caFile, nil, 0o600))
 	for _, arguments := range [][]string{{"settings"}, {"proxy", "--endpoints", endpoint, "--cacert", caFile}} {
 		output, err := runTool(arguments...)

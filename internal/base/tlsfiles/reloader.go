@@ -64,6 +64,9 @@ func (r *Reloader[Value]) reloadFiles() error {
 		if file.Path == "" {
 			continue
 		}
+		if info, err := os.Stat(file.Path); r.isLoaded && err == nil && !info.Mode().IsRegular() {
+			continue // A pipe has its content only once.
+		}
 		content, err := os.ReadFile(file.Path)
 		if err != nil {
 			return err
