@@ -107,4 +107,4 @@ An independent tester (a model) found two more losses on member processes.
 | All members lost their whole network for 30, 55 or 130 s. 10, 4 and 4 of 23 leases of 5 s expired 25 s after its return. | The clients were in backoffs of TCP and gRPC, and an outage of the store was no absence. | Hearing neither the store nor a peer is an absence. |
 
 The first fix had no bound. A store of 400-1,500 ms marks all members, so a killed member's lease of 2 s still existed after 190 s, while other clients renewed.
-The delay now ends after 10 minutes. The loss had shown in only one of the tester's four runs, so the passing runs after the fix do not prove it.
+The delay then ended after 10 minutes, and was removed with the arrival of [flow control](flow-control.md). The loss had shown in only one of the tester's four runs, so the passing runs after the fix do not prove it.

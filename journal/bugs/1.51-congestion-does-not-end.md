@@ -1,8 +1,8 @@
 # 1.51 A congestion of the peer links does not end
 
-Status: open
+Status: fixed
 
-Seven members on links of 100 Mbit/s still fail about 70% of their writes minutes after a burst of 6 s. The log budgets requests but not bytes,
-and treats lateness as loss, so it repeats what is still queued. It needs flow control.
+Seven members on links of 100 Mbit/s still failed about 70% of their writes minutes after a burst of 6 s. The log budgeted requests but not bytes,
+and treated lateness as loss, so it repeated what was still queued.
 
-A lag of most members [delays the expiry of leases](../lease-failover.md) by up to 10 minutes, which only postpones their loss. No test in the repository shows it yet.
+The fix is [flow control](../flow-control.md). `TestLatencyRecoversAfterOverload` and the simulation's seeds with capped links cover it.

@@ -1,0 +1,121 @@
+# Flow control
+
+## The problem
+
+The log budgeted requests but not bytes, and took lateness for loss. Seven members on 100 Mbit/s, a third used, still failed 68% of their writes 102 s after a burst of 6 s.
+With 21 members on 1 Gbit/s, 77-86% failed 30-45 s after a store stall of 5 s. Members queued up to 937 MB/s to commit 1.1 MB/s.
+They repeated proposals that were still queued, uploaded each backlog at every position, forwarded around busy links, fetched whole entries after 10 ms, and queued heartbeats behind 64 MiB of batches.
+
+Crude switches showed that no single guard is enough:
+
+| Switches | Seven members | 21 members |
+|---|---|---|
+| Any one of: no repeated proposals, a fixed bound on PUT bytes, cancelling decided requests | Collapse | |
+| The first two | No errors after 21 s, still slow | |
+| All three, no forwarding or repair, slower hedges and fetches | Normal after 7 and 15 s | Normal after 6 s |
+
+## Design
+
+One signal drives everything: the **queue delay**, which is how much longer bulk data takes than on an idle link. It needs no estimate of a link's rate.
+
+| Link | Measurement |
+|---|---|
+| To a peer | A mark follows the bulk data, and the peer acknowledges it. Pings on the control connection tell a long queue from a dead link |
+| To the store | Large PUTs against small requests, and unanswered PUTs that later GETs have overtaken. A store that answers nothing shows no queue |
+| From the store | Two overdue downloads of an occupied position |
+
+The group follows the delay of most core members, or of two parents. One slow link gets no bulk data once it is a second behind.
+
+- **The window** bounds a member's uncommitted records, toward a delay of 80 ms. Every copy on any link is of a byte in some window, so nothing else needs a bound of its own.
+- **The margin**, three times the recent peak, extends every timeout that would send data again.
+- From 40 ms, redundant claims need an idle uplink, repairs stop, and transfers for decided positions are cancelled. From 80 ms one member races.
+- Control messages have their own connection. Renewals, expiries and small deletions bypass the window, the deletions only up to half its size.
+- Other writes wait in the fair queue of admission, and are refused after 2 s of congestion.
+
+## What each part gains
+
+`BenchmarkOverload` in simulated time, on 20 Mbit/s, with one part removed. Means of three seeds. A recovery of 12 s means none within the run.
+
+| Without | 7 members: MB/s in a burst | Recovery after burst / stall / drop, s | 21 members: recovery, s |
+|---|---|---|---|
+| Nothing | 1.69 | 2.3 / 1.7 / 1.7 | 2.0 / 5.0 / 2.7 |
+| The second connection | 1.13 | **12** / 1.7 / 3.0 | 3.7 / 7.0 / **12** |
+| The margin | **0.89** | 1.7 / 1.7 / 1.7 | 2.0 / 7.7 / **10.3** |
+| The window | 1.87 | 1.0 / 1.7 / 4.0 | 3.3 / 6.7 / 5.7 |
+| The limits in a stall | 1.68 | 2.0 / 2.3 / 3.0 | 2.0 / 7.7 / 3.3 |
+| The single racer | 1.55 | 3.0 / 1.0 / 1.3 | 2.0 / 5.3 / 2.3 |
+| Cancellation | 1.67 | 2.0 / 1.7 / 1.7 | 2.0 / 5.0 / 3.3 |
+
+The burst of the seven is only 1.2 times their capacity, which flatters the run without a window. The simulation's seeds catch its removal.
+The single racer gains so little that its threshold went from 40 to 80 ms: on a starved machine, scheduling delays alone had set it off, and raised the p50 from 80 to 180 ms.
+
+## Wrong guesses and later finds
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A drop to a tenth of the bandwidth showed no queue | Samples expired after 300 ms, but the answers took longer | A sample lives as long as the delay that it shows |
+| Nothing committed for 2.5 s after a stall | 64 positions had opened, each with the whole backlog. The stalled requests then raised the hedge delay to 2 s | No opening behind an overdue position. An isolated stall gives no latency samples. Windows restart from the bytes in flight |
+| One parent had 12 members below it after a stall | Followers moved to the last member that noticed it | Nobody leaves the core or a parent in a stall |
+| 5-6 s to recover from a burst with 21 or 35 members | A backlog of 4 s drains only through the spare capacity | The wait of 2 s: recovery in 2 s |
+| 7-10 s to recover from throttling | The slowdown fell only with answers, and a slowed member gets few | It halves every 400 ms from a second after the last 503: 3-5 s |
+| A window doubled to 2 MB on 10 Mbit/s | The commit of a large entry empties the link for a moment | No growth while the recent peak is high |
+| Two lost GETs stopped a member for 3 s | They looked like a queue, whose margin postponed the third | The download that blocks the log has no margin |
+
+An urgent batch overtakes bulk batches with lower sequences. Two rules had relied on the order: the detection of a process's copy, and the coverage of identity proofs.
+So the first uses the lowest waiting sequence, and an overtaken batch takes no further record.
+
+### Groups that cannot hear each other
+
+With a model of admission, 17 of 60 seeds with capped links still failed, all of them without working peer links.
+Every poll in flight downloaded a new entry, and the other group filled the position of each slow upload, which was then repeated.
+
+| Change | Seeds that did not recover |
+|---|---|
+| Polls ask for a prefix once downloads are overdue, and surplus downloads are cancelled | 7 of 60 in 5 s |
+| Also: a congested group lengthens the schedule's interval | 11 of 60 in 5 s, and 4 of 300 in 20 s |
+| Also: repeated losses count as a queue, and claims halve with each | 26 of 400 in 20 s. The long interval made batches old, which kept it long |
+| The same without the longer interval (kept) | 1 of 300 in 20 s |
+
+The property allows such groups 20 s. About one fresh seed in 150 still misses its limit.
+
+## Other loops
+
+- **The Go client and the proxy** tripled each large write while the links were full, with a hedge and a retry. They now repeat a write of 8 KiB or more only for an unhealthy member.
+  They still retry refusals until the caller's deadline. That uses no peer link, but recovery from a burst took 5 s with the client and 8 s with the proxy, against 2 s with stock clients.
+- **Restores and checkpoint uploads** have delay-based limits of their own ([checkpoint-uploads.md](checkpoint-uploads.md)). Their effect on the log over slow links is not measured here.
+- **Reconnects.** After all members were killed for 6 s, latency was normal 4-6 s after they were ready, with 7 and 21 members, and no lease was lost.
+
+## Measurements
+
+Real members in network namespaces, with 140 stock clients and a store at 20-80 ms. None of these settings was used for tuning.
+One run each, on a shared machine with a load average of 50-95 on 32 cores, before the fan-out followed the link.
+
+```sh
+go run ./internal/dev/testbed congestion --cluster-size 7 --link-mbps 60 --log-rate 1.5MB --triggers ramp,store-stall,bandwidth-drop
+go run ./internal/dev/testbed congestion --cluster-size 7 --link-mbps 60 --log-rate 1.5MB --triggers burst --burst-factor 11.7 --trigger-duration 15s
+```
+
+| Members | Mbit/s | Load, MB/s | Sustains with a p99 below 500 ms | Commits when offered five times that | Normal p99 after burst / stall / drop, s | Leases lost |
+|---|---|---|---|---|---|---|
+| 7 | 60 | 1.5 | 3.5 | 5.0 | 2 / 3 / 1 | 0 |
+| 21 | 150 | 1.4 | 3.7 | 4.6 | 1 / 4 / 1 | 0 |
+| 35 | 250 | 1.6 | 4.3 | 4.9 | 2 / 9 / 2 | 0 |
+
+After the stall, the 35 members were normal in the fifth second, and had one of 304 ms in the ninth.
+
+Without congestion nothing changes. Three alternating runs of `scripts/benchmark reference` on an idle machine, for the commit that added the mechanism:
+
+| | Write p99, ms | Read p99, ms | Members' cores |
+|---|---|---|---|
+| Before | 81-86 | 57-64 | 12.0-13.2 |
+| After | 79-85 | 56-63 | 12.1-13.2 |
+
+## Leases
+
+A lag of most members had delayed expiry by up to 10 minutes, to bridge a congestion that did not end. It also kept a dead member's locks for as long as a store was slow.
+Any lag now adds at most a minute.
+
+## Limits
+
+- A mark also waits for the processors, so a starved member takes itself for congested.
+- Members of 0.3 answer no marks and have no window.
