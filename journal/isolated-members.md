@@ -20,7 +20,7 @@ The text promises that the call had no effect, so the check precedes everything 
 A client whose members are all isolated would repeat each call 100 times. A call that returns a third time within 250 ms, with the same request and deadline, therefore waits for the store as before.
 The first version treated calls without a deadline in the same way, and every third of a series of equal calls timed out. Those are now refused after 1 s.
 
-Watch streams of `clientv3` end with the same error, after a progress notification for watches that would resume at a compacted revision. One that keeps returning is accepted, and tried again after 30 s.
+Watch streams of `clientv3` end 2 s later with the same error, after a progress notification for watches that would resume at a compacted revision. One that keeps returning is accepted, and tried again after 30 s.
 Other clients may not resume a watch, so theirs stay. Up to 250 refused connections a second get a GOAWAY, so that a load balancer can choose again.
 
 ## When

@@ -28,7 +28,9 @@ const (
 	linkedPeerMemory = 15 * time.Second
 	// minIsolation outlasts the dip in the size of a group while its followers change parents.
 	minIsolation = 500 * time.Millisecond
-	// watchMoveInterval separates the attempts to move a watch stream that has returned to this member.
+	// Watch streams move after watchMoveDelay, because a short isolation is not worth creating all their watches again.
+	// watchMoveInterval separates the attempts to move one that has returned to this member.
+	watchMoveDelay    = 2 * time.Second
 	watchMoveInterval = 30 * time.Second
 
 	// A call that returns within its window after maxRefusalCount refusals has no other member. clientv3 waits
@@ -83,7 +85,7 @@ func (d *isolationDetector) observeSample(now time.Time, isStoreReachable bool, 
 
 func (s *Server) startIsolationMonitor() {
 	var detector isolationDetector
-	var movedAt time.Time
+	var moveAt time.Time
 	moveWatches := s.isolation.renewWatchContext()
 	s.tasks.Go(func() {
 		wakeup.RunPeriodically(s.drainCtx, monitorInterval, func(now time.Time) {
@@ -91,14 +93,14 @@ func (s *Server) startIsolationMonitor() {
 			if wasIsolated := s.isolation.refusals.Load() != nil; isIsolated && !wasIsolated {
 				s.isolation.refusals.Store(&refusalTable{seed: maphash.MakeSeed(), createdAt: now})
 				s.listener.logger.Warn("this member has lost the store and most of its peers; it sends calls that need the store to other members")
-				movedAt = time.Time{}
+				moveAt = now.Add(watchMoveDelay)
 			} else if wasIsolated && !isIsolated {
 				s.isolation.refusals.Store(nil)
 				s.listener.logger.Info("this member is no longer isolated")
 			}
-			if s.isolation.reconnectCount.Store(0); isIsolated && now.Sub(movedAt) >= watchMoveInterval {
+			if s.isolation.reconnectCount.Store(0); isIsolated && !now.Before(moveAt) {
 				movePrevious := moveWatches
-				moveWatches, movedAt = s.isolation.renewWatchContext(), now
+				moveWatches, moveAt = s.isolation.renewWatchContext(), now.Add(watchMoveInterval)
 				movePrevious()
 			}
 		})

@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -21,7 +23,11 @@ var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRe
 
 // openRawWatch bypasses clientv3, which hides watch IDs and buffers responses without limit.
 func openRawWatch(ctx context.Context, t *testing.T, client *clientv3.Client, request *pb.WatchCreateRequest) pb.Watch_WatchClient {
-	stream, err := pb.NewWatchClient(client.ActiveConnection()).Watch(ctx)
+	return openWatchStream(ctx, t, client.ActiveConnection(), request)
+}
+
+func openWatchStream(ctx context.Context, t *testing.T, conn *grpc.ClientConn, request *pb.WatchCreateRequest) pb.Watch_WatchClient {
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
 	require.NoError(t, err)
 	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
 	response := receiveResponse(t, stream)
@@ -116,14 +122,22 @@ func TestIsolatedMemberEndsWatchThatRequiresLeader(t *testing.T) {
 	isolated := cluster.Members[0]
 	client := isolated.NewClient()
 	request := &pb.WatchCreateRequest{Key: []byte("k")}
-	strict, plain := openRawWatch(clientv3.WithRequireLeader(ctx), t, client, request), openRawWatch(ctx, t, client, request)
+	// A stream on the connection of clientv3 claims to be one that resumes.
+	conn, err := grpc.NewClient(isolated.Address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer conn.Close()
+	strict, plain := openRawWatch(clientv3.WithRequireLeader(ctx), t, client, request), openWatchStream(ctx, t, conn, request)
+	resuming := client.Watch(ctx, "k", clientv3.WithCreatedNotify())
+	require.True(t, (<-resuming).Created)
 
 	cluster.CutFromPeers(isolated)
 	cluster.CutFromStore(devstore.FailureTimeout, isolated)
-	_, err := strict.Recv()
+	_, err = strict.Recv()
 	require.ErrorIs(t, err, rpctypes.ErrGRPCNoLeader)
+	time.Sleep(4 * time.Second) // The member tries to move the streams of clientv3 meanwhile.
 
 	revision := putKey(ctx, t, cluster.Members[1].NewClient(), "k", "v")
 	cluster.HealStore()
 	require.Equal(t, revision, receiveResponse(t, plain).Events[0].Kv.ModRevision)
+	require.Equal(t, revision, (<-resuming).Events[0].Kv.ModRevision)
 }
