@@ -33,6 +33,7 @@ type Options struct {
 	Logger        *slog.Logger
 	OnFailure     func(error)
 	Partial       mvcc.PartialFiles
+	IsTransient   bool
 
 	// bucketLimits lets tests reach those limits.
 	bucketLimits bucketLimits
@@ -132,6 +133,7 @@ func (o Options) toStoreOptions() mvcc.Options {
 		Logger:        o.Logger,
 		OnFailure:     o.OnFailure,
 		Partial:       o.Partial,
+		IsTransient:   o.IsTransient,
 	}
 }
 

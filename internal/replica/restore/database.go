@@ -85,7 +85,7 @@ func (d *Database) openMachine(ctx context.Context, name string, cacheSize int64
 		}
 		d.storageFailed.Notify()
 	}
-	options.InitialSettings = d.config.Identity.InitialSettings
+	options.InitialSettings, options.IsTransient = d.config.Identity.InitialSettings, name == datadir.IncomingName
 	return d.openWithDownload(ctx, options)
 }
 

@@ -161,6 +161,7 @@ func (s *Store) buildPebbleOptions() *pebble.Options {
 			TargetGarbageRatio:    s.getTargetGarbageRatio(),
 		}
 	}
+	options.DisableAutomaticCompactions = s.options.IsTransient
 	if s.options.Deterministic {
 		options.DisableAutomaticCompactions = true
 		options.DisableTableStats = true
@@ -195,7 +196,7 @@ func (s *Store) paceWrites(size int) error {
 	for s.Err() == nil {
 		metrics := s.database.Metrics()
 		backlog := max(float64(metrics.MemTable.Size)/float64(s.memtables.backlogBytes), float64(metrics.Levels[0].Sublevels)/float64(s.memtables.mergedFlushCount+maxExcessSublevels))
-		if backlog < 1 {
+		if backlog < 1 || s.options.IsTransient {
 			break
 		}
 		time.Sleep(backlogPollDelay) //nolint:forbidigo // A deterministic store has returned above.

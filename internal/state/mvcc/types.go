@@ -36,6 +36,8 @@ type Options struct {
 	Deterministic bool
 	// ReadOnly opens an existing directory, such as a checkpoint, for reading.
 	ReadOnly bool
+	// IsTransient disables compactions in a store that is closed at once, because Pebble's Open and Close wait for them.
+	IsTransient bool
 	// Partial is required if Directory has the file PartialMarkerName.
 	Partial PartialFiles
 	// Logger defaults to a logger that discards its output.
