@@ -17,14 +17,17 @@ Set to 400 MB/s, uploads reached 90-130 MB/s, because eight files each alternate
 
 | Link, MB/s | Rate, MB/s | Queue delay p99, ms | Maximum, ms |
 |---|---|---|---|
-| 12.5 | 10 | 75-86 | 602-802 |
-| 125 | 95-100 | 0-29 | 259-334 |
+| 12.5 | 10 | 70-83 | 291-316 |
+| 125 | 95-99 | 1-5 | 98-159 |
 | 750 | 367-378 | 0 | 0 |
+
+The bytes in flight are those of one latency limit at the present rate. Twice as many gave the same rates, with maxima of 602-802 and 259-334 ms.
+A ceiling that doubles in a minute raised the p99 at 125 MB/s to 37-47 ms.
 
 ## Limits
 
 - The controller finds a link's limit by exceeding it, once every few minutes of uploading. The maxima above are those moments. The log's latency on a capped link is unmeasured.
 - The chunks of one file are sequential, so an upload of few large files stays below its target.
 - Chunks below 1.5 MiB give no samples. An upload of only such chunks keeps the last rate, or 2 MiB in flight if there is none.
-- A server-side copy is not used. `Store.Copy` returns no checksum, and reading 20 GB back takes as long as uploading it on a full-duplex link.
-  Comparing the copy's ETag with the MD5 of the local chunk would avoid that, except under SSE-KMS.
+- During a bulk load of 20 GB at 100 MB/s, most checkpoints took 35 s, but one took 108 s. *Inferred:* a busy store looked like a full link, and the ceiling stayed low.
+- The store [copies](lazy-restore.md) the files that the newest checkpoint has. One checkpoint of 12.5 GB copied 6.8 GB and uploaded 1.0 GB in 32 s.
