@@ -72,7 +72,17 @@ func (m *member) findSealedMove(ctx context.Context) (cluster.Move, error) {
 	if err != nil || move.ClusterID != m.identity.ClusterID {
 		return cluster.Move{}, err
 	}
-	if position, err := m.newLogStore().FindSeal(ctx, move); err != nil || position == 0 {
+	logStore := m.newLogStore()
+	position, err := logStore.FindSeal(ctx, move)
+	// A log that ends below what the move has copied was deleted with its seal, and would start a second history.
+	hasCopiedLog := move.MinSealPosition <= 1
+	if err == nil && position == 0 && !hasCopiedLog {
+		err = logStore.ScanPositions(ctx, move.MinSealPosition-1, logstore.MaxPosition, func(logstore.ObjectInfo) bool {
+			hasCopiedLog = true
+			return false
+		})
+	}
+	if err != nil || position == 0 && hasCopiedLog {
 		return cluster.Move{}, err
 	}
 	return move, nil
