@@ -78,5 +78,8 @@ func CheckStore(ctx context.Context, store objectstore.Backend, policy Durabilit
 	for _, advice := range findings.Advice {
 		logger.Warn(advice)
 	}
-	return errors.Join(findings.Problems...)
+	if err := errors.Join(findings.Problems...); err != nil {
+		return err
+	}
+	return selftest.CheckLargestObject(ctx, store)
 }

@@ -72,7 +72,7 @@ func startRecordedClusterAs(t *testing.T, user string, options testcluster.Optio
 	if options.Store == "" {
 		options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
 	}
-	options.ServeFlags = []string{"--checkpoint-interval", "500ms", "--log-retention", "1s"}
+	options.ServeFlags = append([]string{"--checkpoint-interval", "500ms", "--log-retention", "1s"}, options.ServeFlags...)
 	cluster := testcluster.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()

@@ -25,7 +25,12 @@ func TestFaultsOnRealStores(t *testing.T) {
 	for _, kind := range []teststore.Kind{teststore.MinIO, teststore.SeaweedFS, teststore.Azurite, teststore.FakeGCS} {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
-			f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, Store: kind}, 150, historycheck.Keys, historycheck.Locks)
+			options := testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, Store: kind}
+			if kind == teststore.Azurite || kind == teststore.FakeGCS {
+				// The default budget allows 1,250 requests a second, which is more than an emulator serves.
+				options.ServeFlags = []string{"--put-budget", "25"}
+			}
+			f := startFixtureWith(t, options, 150, historycheck.Keys, historycheck.Locks)
 			defer f.checkHistory()
 			for _, fault := range append(selectFaults(t, "kill a member", "pause all members but one", "wipe all members",
 				"pause a member across a truncation", "cut all peer links"), pauseStore) {

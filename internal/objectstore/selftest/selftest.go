@@ -67,12 +67,10 @@ func RunAtStart(ctx context.Context, store objectstore.Store) error {
 	return group.Wait()
 }
 
-// RunOnBackend is Run and CheckLargestObject. It names an unsupported type of bucket instead of the request that such a bucket rejects.
+// RunOnBackend is Run, except that it names an unsupported type of bucket instead of the request that such a bucket rejects.
 func RunOnBackend(ctx context.Context, store objectstore.Backend) error {
 	err := Run(ctx, store)
-	if err == nil {
-		return CheckLargestObject(ctx, store)
-	} else if errors.Is(err, objectstore.ErrRejected) {
+	if errors.Is(err, objectstore.ErrRejected) {
 		ctx, cancel := context.WithTimeout(ctx, retry.BoundedAttemptTimeout)
 		defer cancel()
 		if _, settingsErr := store.CheckSettings(ctx); errors.Is(settingsErr, objectstore.ErrUnsupportedBucket) {

@@ -159,13 +159,19 @@ func (s Subject) checkGetPrefix(t require.TestingT) {
 
 func (s Subject) checkCreate(t require.TestingT) {
 	require.NoError(t, s.Create(s.Context, "key", []byte("first")))
-	for _, body := range []string{"first", "second"} {
-		require.ErrorIs(t, s.Create(s.Context, "key", []byte(body)), objectstore.ErrExists)
+	requireOccupied := func(body, message string) {
+		require.ErrorIs(t, s.Create(s.Context, "key", []byte(body)), objectstore.ErrExists, message)
+		if s.MayFailLosers {
+			// This read, and not a request under test, meets a connection that the server closes after its refusal.
+			_, _ = s.Get(s.Context, "key")
+		}
 	}
+	requireOccupied("first", "the same body")
+	requireOccupied("second", "another body")
 	s.requireBody(t, "key", []byte("first"))
 
 	require.NoError(t, s.Put(s.Context, "key", nil))
-	require.ErrorIs(t, s.Create(s.Context, "key", []byte("third")), objectstore.ErrExists, "a tombstone occupies its key")
+	requireOccupied("third", "a tombstone occupies its key")
 
 	require.NoError(t, s.Delete(s.Context, "key"))
 	require.NoError(t, s.Create(s.Context, "key", []byte("fourth")))

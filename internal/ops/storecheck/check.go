@@ -47,6 +47,9 @@ func Run(ctx context.Context, store objectstore.Backend, options Options) (repor
 	report = Report{Problems: []string{}, Notes: []string{}}
 	options.Logger.Info("testing create-only PUTs and consistency")
 	if err = selftest.RunOnBackend(ctx, store); err == nil {
+		err = selftest.CheckLargestObject(ctx, store)
+	}
+	if err == nil {
 		err = report.measureStore(ctx, store, options)
 	}
 	switch {
