@@ -10,7 +10,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
-func TestEmptyMemberFollowsMoveWhoseSourceHasOnlyItsRootObjects(t *testing.T) {
+func TestEmptyMemberRefusesMovedPrefixWithOnlyItsRootObjects(t *testing.T) {
 	t.Parallel()
 	f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{MemberCount: 1, SegmentSize: segmentSize})}
 	ctx, client := t.Context(), f.NewClient()
@@ -27,8 +27,6 @@ func TestEmptyMemberFollowsMoveWhoseSourceHasOnlyItsRootObjects(t *testing.T) {
 		}
 	}
 	added := f.AddMember()
-	added.WaitReady()
-	response := testassert.RequireOK(added.NewClient().Get(ctx, "key"))(t)
-	require.Len(t, response.Kvs, 1)
-	require.Equal(t, "new", string(response.Kvs[0].Value))
+	require.Error(t, added.WaitExit())
+	require.Contains(t, added.ReadLog(), secondStoreURL)
 }

@@ -54,7 +54,7 @@ func (d *driver) checkAccount(ctx context.Context) (advice []string, err error) 
 	response, err := d.fetchDocument(ctx, restbackend.NewRequest(http.MethodGet, d.buildContainerURL(url.Values{"restype": {"account"}, "comp": {"properties"}})))
 	// The role Storage Blob Data Contributor lacks this permission, but has those for the other checks.
 	if failure, isResponse := errors.AsType[*restbackend.ResponseError](err); isResponse && failure.Code == "AuthorizationPermissionMismatch" {
-		return []string{"the account's properties cannot be read without blobServices/getInfo/action: make sure that it is zone-redundant"}, nil
+		return []string{"the account's properties cannot be read without blobServices/getInfo/action: make sure that it is zone-redundant, and has a flat namespace"}, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("the account's properties cannot be read: it should be zone-redundant, without soft delete or an immutability policy: %w", err)
 	} else if strings.EqualFold(response.Header.Get("X-Ms-Is-Hns-Enabled"), "true") {
