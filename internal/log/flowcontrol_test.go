@@ -99,3 +99,18 @@ func TestQueueDelayDoesNotPostponeHedgeOfBlockingDownload(t *testing.T) {
 	f.flow.own.Update(time.Second, f.now)
 	require.Equal(t, idleFetchTime, f.computeFetchTime(s), "the delay may stem from lost downloads")
 }
+
+func TestBacklogIsWriteStallUnlessTheGroupIsCongested(t *testing.T) {
+	for _, isGroupCongested := range []bool{false, true} {
+		f := newWindowFixture(t)
+		f.fillWindow()
+		f.now += 3 * time.Second
+		f.flow.own.Update(time.Second, f.now)
+		if isGroupCongested {
+			f.flow.shared.Update(time.Second, f.now)
+		}
+		f.addRecord(1, PriorityUrgent)
+		f.observeCommit(&slot{entry: &logformat.Entry{Batches: f.cutWaitingBatches(2)}})
+		require.Equal(t, isGroupCongested, f.writes.waitingSince == f.now, "the bulk batch has waited since %v", f.writes.waitingSince)
+	}
+}

@@ -89,6 +89,9 @@ func (p *protocol) observeCommit(s *slot) {
 	switch {
 	case !w.hasRecords:
 		w.waitingSince = distantFuture
+	case hasOwnBatch && p.flow.shared.IsCongested():
+		// Bulk batches wait on every member, and renewals overtake them. A stall would end this member's keep-alive streams.
+		w.waitingSince = p.now
 	case hasOwnBatch:
 		w.waitingSince = min(oldestCreatedAt+p.health.putLatency.getHedgeDelay(), p.now)
 	default:
