@@ -21,3 +21,15 @@ With all but the heartbeats, 1,500 proxies cost seven idle members 1.44 cores on
 which is why heartbeats are written in batches. A missing heartbeat only causes the probe that the silence would have caused, so the rules of failover are unchanged.
 
 The first version let packed streams decide about a move separately, and each return of a member split them further. They now share the draw and the list of members that they have been offered.
+
+## Measured
+
+`go test ./tests/proxy -run none -bench IdleProxies -benchtime 1x -proxies 1000`, with windows of 10 s, in three alternating runs on an idle 32-core AMD EPYC. The members commit 100 writes a second.
+
+| | Cores of seven members, for 1,000 proxies | Times four |
+|---|---|---|
+| Before | 3.04, 3.31. The third run failed its count of watchers, by 8 of 14,000 | 12.1, 13.2 |
+| After | 0.67, 0.72, 0.66 | 2.6-2.9 |
+
+For 4,000 proxies that is 4.7-5.2% of seven members' 56 cores, so the target is at best just met. Against the 11 cores that the reference load uses, it is 24-26%, and missed.
+The factor of four is an extrapolation. Busy members and streams with events were not measured. By count, what remains is the check of the lag, the heartbeats and the progress requests; this version was not profiled.
