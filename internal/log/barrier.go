@@ -47,8 +47,9 @@ type barriers struct {
 	sealedEpoch   uint64
 	provenEpoch   uint64
 	releasedEpoch uint64
-	// tokenEpoch is the epoch of the last batch cut.
+	// The last batch was cut at tokenCutAt, with tokenEpoch.
 	tokenEpoch uint64
+	tokenCutAt time.Duration
 	// proofs wait for the committed prefix to reach their positions.
 	proofs []proof
 	// This member's last token or probe was sent at lastEvidenceAt, for evidenceEpoch.
@@ -72,7 +73,14 @@ func (b *barriers) addProof(epoch, position uint64) {
 }
 
 func (b *barriers) needsToken(requestedEpoch uint64) bool {
-	return requestedEpoch > max(b.tokenEpoch, b.provenEpoch)
+	return requestedEpoch > b.provenEpoch && (requestedEpoch > b.tokenEpoch || b.now-b.tokenCutAt >= RetryPeriod)
+}
+
+// needsPosition reports whether only a token in a peer's claim can confirm the waiting reads, because this member's
+// probes fail, and no open position will carry one. A member passes its first barrier by itself.
+func (b *barriers) needsPosition(requestedEpoch uint64) bool {
+	return requestedEpoch > b.provenEpoch && b.window.frontier == b.window.committed && !b.isStarting() &&
+		b.health.isFailing(b.now) && b.group.hasClaimingPeer()
 }
 
 // sealEpoch returns the epoch for a token or probe that is about to be created.
@@ -84,7 +92,7 @@ func (b *barriers) sealEpoch() uint64 {
 
 // sealTokenEpoch returns the epoch for a batch that is about to be cut.
 func (b *barriers) sealTokenEpoch() uint64 {
-	b.tokenEpoch = b.sealEpoch()
+	b.tokenEpoch, b.tokenCutAt = b.sealEpoch(), b.now
 	return b.tokenEpoch
 }
 

@@ -238,6 +238,10 @@ func (g *group) updateMembers() {
 	g.usualDelay = pacing.ComputeUsualDelay(delays)
 }
 
+func (g *group) hasClaimingPeer() bool {
+	return slices.ContainsFunc(g.members[1:], func(peer *peerState) bool { return peer.canClaim })
+}
+
 // broadcast sends m to the mesh, which is empty for a follower.
 func (g *group) broadcast(m message) { g.sendToEach(g.mesh, m) }
 

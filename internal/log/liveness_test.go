@@ -33,12 +33,26 @@ func TestDistantFollowerJoinsCoreThatHasLostTheStore(t *testing.T) {
 		})
 	}}
 	require.Less(t, measureScale(t, scenario, 1)["write-p100-ms"], 3000.0)
-	expectedFailure := knownbug.ExpectFailure(t, "1.50")
 	for seed := range uint64(64) {
-		if !assert.Zero(expectedFailure, measureScale(t, scenario, seed)["pending-reads"], "seed %d", seed) {
-			return
-		}
+		require.Zero(t, measureScale(t, scenario, seed)["pending-reads"], "seed %d", seed)
 	}
+}
+
+func TestMemberWithoutStoreReadsThroughIdlePeers(t *testing.T) {
+	c := newTestCluster(t, 1)
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 3)
+		c.members[0].startRead()
+		c.sleep(ctx, 2*time.Second)
+		c.members[0].store.Outage = simstore.OutageRefuse
+		c.sleep(ctx, 10*time.Second)
+		c.resetMeasurements()
+		c.members[0].startRead()
+		c.sleep(ctx, 200*time.Millisecond)
+		requireAllCompleted(t, c.members)
+		c.sleep(ctx, 10*time.Second)
+	})
+	require.Len(t, c.bucket.ListKeys(logformat.KeyPrefix), 1)
 }
 
 func TestReplayDoesNotFloodSlowLink(t *testing.T) {

@@ -134,7 +134,7 @@ func (p *protocol) step() effects {
 	if hasDemand := p.hasSendableRecords(waiting) || p.needsWriteProbe() || p.tree.hasSubmissions(); p.tree.isFollower() {
 		p.tree.submitBatches(hasDemand)
 	} else {
-		p.openPosition(hasDemand, requestedEpoch)
+		p.openPosition(hasDemand || p.barriers.needsPosition(requestedEpoch), requestedEpoch)
 	}
 	p.resolvePositions()
 	if p.schedule.IsActive() {

@@ -68,8 +68,7 @@ func (p *protocol) updateCore() {
 			p.health.slowdown *= idleSlowdownDecay
 		}
 	}
-	hasClaimingPeer := slices.ContainsFunc(p.group.members[1:], func(peer *peerState) bool { return peer.canClaim })
-	canClaim := !p.group.isStraggler && (!p.group.isLate() || !hasClaimingPeer || p.flow.shared.IsCongested()) && !isThrottledAlone && p.isFitToClaim()
+	canClaim := !p.group.isStraggler && (!p.group.isLate() || !p.group.hasClaimingPeer() || p.flow.shared.IsCongested()) && !isThrottledAlone && p.isFitToClaim()
 	if canClaim == p.group.self.canClaim && !p.isDue(p.group.nextHeartbeatAt) {
 		return
 	}
