@@ -79,7 +79,13 @@ func (s *Server) commitAt(commitTime time.Time, prepared action) error {
 
 func (s *Server) sleepUntil(wakeTime time.Time) {
 	if duration := time.Until(wakeTime); duration > 0 {
-		_ = scheduler.System{}.Sleep(s.ctx, duration) // Close ends the delay early.
+		timer := time.NewTimer(duration)
+		defer timer.Stop()
+		defer startAlarm(duration)()
+		select {
+		case <-timer.C:
+		case <-s.ctx.Done():
+		}
 	}
 }
 
