@@ -138,16 +138,16 @@ func (p *protocol) followTail() {
 	isFailing := p.health.isFailing(p.now)
 	// Polling slows down as the last foreign entry ages.
 	interval := min(max((p.now-p.contention.lastSeenAt)/4, p.health.getLatency.getHedgeDelay()/2), idlePollInterval)
-	pollAt := p.tailReader.lastPollAt + interval
+	pollAt, slowInterval := p.tailReader.lastPollAt+interval, p.checker.GetSlowPollInterval(p.health.isQueued)
 	switch {
 	case p.health.wasThrottled(p.now) && p.checker.IsTailExpiring():
 		// A scan would cost a store that throttles more requests than these polls do.
 		interval = min(interval, throttledPollInterval)
 		pollAt = p.tailReader.lastPollAt + interval
 	case isFailing:
-		pollAt = p.tailReader.lastPollAt + idlePollInterval/4
+		pollAt = p.tailReader.lastPollAt + slowInterval
 	case p.checker.IsTailSlow():
-		pollAt = min(pollAt, p.tailReader.lastPollAt+idlePollInterval/4)
+		pollAt = min(pollAt, p.tailReader.lastPollAt+slowInterval)
 	case interval == idlePollInterval && p.health.getLatency.getHedgeDelay() < idlePollInterval:
 		// On a slower store the polls must overlap, or their responses would be integrity.TailTimeout apart.
 		pollAt = max(pollAt, p.confirmedAt+interval)
@@ -156,7 +156,7 @@ func (p *protocol) followTail() {
 	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) && p.acquireFetch(s) {
 		p.fetch(s, false)
 		p.tailReader.lastPollAt = p.now
-		p.scheduleStep(p.now + min(interval, idlePollInterval/4))
+		p.scheduleStep(p.now + min(interval, slowInterval))
 	}
 	for offset := uint64(1); offset <= p.tailReader.readAhead && !isFailing; offset++ {
 		s := p.getTailSlot(offset)

@@ -8,7 +8,9 @@ const (
 	// IdlePollInterval is how often a member that learns nothing else must read the tail.
 	IdlePollInterval = time.Second
 	// A member polls more often if it sees the tail with more than slowTailDelay.
-	slowTailDelay = IdlePollInterval / 2
+	slowTailDelay   = IdlePollInterval / 2
+	marginPollCount = 8
+	minPollInterval = 25 * time.Millisecond
 )
 
 // tailCheck keeps a member from taking a deleted entry for the tail.
@@ -106,6 +108,17 @@ func (c *Checker) IsTailExpiring() bool {
 
 // IsTailSlow reports whether responses take so much of TailTimeout that IdlePollInterval is too long.
 func (c *Checker) IsTailSlow() bool { return c.config.Now() < c.tail.fastPollUntil }
+
+// GetSlowPollInterval returns the time between polls while IsTailSlow or the store is failing. Several
+// must fit into what their delay leaves of TailTimeout, because not each finds its position vacant.
+// If the delay is that of this member's links (isQueued), further polls would only add to it.
+func (c *Checker) GetSlowPollInterval(isQueued bool) time.Duration {
+	margin := TailTimeout - c.tail.delay
+	if margin < 0 || isQueued || !c.IsTailSlow() {
+		return IdlePollInterval / 4
+	}
+	return min(max(margin/marginPollCount, minPollInterval), IdlePollInterval/4)
+}
 
 // observeApparentTail records that position appeared uncommitted at an unknown time from sentAt to now.
 // An entry can be written and deleted unseen between the previous request and this response.
