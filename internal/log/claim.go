@@ -103,7 +103,7 @@ func (p *protocol) getResolveDelay(s *slot) time.Duration {
 
 func (p *protocol) describeRace(s *slot) pacing.Race {
 	return pacing.Race{
-		Rank: s.rank, OpenedAt: s.openedAt, HasGathered: p.group.hasGathered(s.position),
+		Rank: s.rank, OpenedAt: s.openedAt, HasGathered: s.skipsGathering || p.group.hasGathered(s.position),
 		ClaimCount: s.claims.count, LastClaimAt: s.claims.lastSentAt,
 		HasFailed: s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1 && !s.isRejected,
 		HasNotice: len(s.claimedBatchIDs) > 0, LastNoticeAt: s.lastClaimAt,

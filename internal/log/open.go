@@ -14,6 +14,9 @@ const batchLifetime = 30 * time.Second
 // its target. Without a limit, delay makes entries larger, which adds to the delay.
 const maxSpeculativeClaims = 8
 
+// maxIdleWriteRate is the records per second up to which fewer than 1% of the peers' writes coincide with an opening.
+const maxIdleWriteRate = 2
+
 // opener paces the opening of positions. Whichever member of a group first has
 // something to write opens the next position, and its proposal makes the others
 // cut their batches for the same position, so the group needs no common clock.
@@ -34,7 +37,7 @@ func (p *protocol) markOpen(s *slot) {
 	if !s.isOpen {
 		s.isOpen, s.openedAt = true, p.now
 		s.isPlanned = !s.isHole && p.budget.acquireOpening()
-		s.rank, s.usedClaimOffset = pacing.ComputeRank(p.budget.snapshot.Members, s.position), p.contention.claimOffset
+		s.rank, s.usedClaimOffset = pacing.ComputeRank(p.budget.snapshot.Members, p.group.self.ID, s.position), p.contention.claimOffset
 	}
 }
 
@@ -75,8 +78,30 @@ func (p *protocol) openPosition(hasDemand bool, requestedEpoch uint64) {
 	// A random part of the claim offset keeps foreign groups from choosing the same positions.
 	claimOffset := uint64(p.contention.claimOffset * (0.75 + p.random.Float64()/2))
 	target := min(p.skipOccupied(max(p.frontier, p.occupiedThrough+claimOffset))+1, limit)
+	isSoleWriter := p.isSoleWriter()
 	p.observeOpening(target)
 	p.propose(target, requestedEpoch)
+	if s := p.slots[target]; s != nil && isSoleWriter {
+		s.rank, s.skipsGathering = 0, true
+	}
+}
+
+// isSoleWriter reports whether this member should claim the next position as it opens it, as its first racer.
+// That saves the messages to the racers and back, and the announcement, but a peer's simultaneous write loses a round.
+func (p *protocol) isSoleWriter() bool {
+	var peerWriteRate uint64
+	for _, peer := range p.group.members[1:] {
+		peerWriteRate += peer.link.report.writeRate
+	}
+	return peerWriteRate <= maxIdleWriteRate && p.sumWriteRates() > maxIdleWriteRate && p.frontier == p.committed &&
+		p.group.self.canClaim && !p.budget.snapshot.LacksLinkReport() && !p.flow.shared.IsCongested()
+}
+
+// observeFirstNotice moves the first claimant of s to the front of its racers, so that a sole writer replaces the last one.
+func (p *protocol) observeFirstNotice(s *slot, claimantID uint64) {
+	if len(s.claimedBatchIDs) == 0 && pacing.ComputeRank(p.budget.snapshot.Members, claimantID, s.position) > s.rank {
+		s.rank++
+	}
 }
 
 // needsReproposal reports whether a batch needs another position.

@@ -149,6 +149,7 @@ func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 		if s := p.getSlot(m.position); s != nil && sender.isBidirectional {
 			p.markOpen(s)
 			p.frontier = max(p.frontier, m.position)
+			p.observeFirstNotice(s, sender.ID)
 			p.recordClaim(s, m.batchIDs)
 			s.repair.notices = append(s.repair.notices, receivedNotice{sender.ID, m.batchIDs, p.now})
 		}

@@ -47,6 +47,8 @@ type slot struct {
 	openedAt        time.Duration
 	rank            int
 	usedClaimOffset float64
+	// skipsGathering means that this member's first claim waits for no peer's proposal.
+	skipsGathering bool
 	// isPlanned means that the budget has paid for the racers' first claims.
 	isPlanned bool
 	// isHole means that the position was opened only to fill it.

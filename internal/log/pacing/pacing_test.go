@@ -23,7 +23,7 @@ func TestRacersAreInDifferentZonesAndCanClaim(t *testing.T) {
 	for position := range uint64(200) {
 		var ordered [7]Member
 		for index, member := range members {
-			ordered[ComputeRank(slices.Concat(members[index:], members[:index]), position)] = member
+			ordered[ComputeRank(slices.Concat(members[index:], members[:index]), member.ID, position)] = member
 		}
 		require.ElementsMatch(t, members, ordered[:])
 		require.ElementsMatch(t, []string{"0", "1", "2"}, []string{ordered[0].Zone, ordered[1].Zone, ordered[2].Zone})

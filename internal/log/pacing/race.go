@@ -17,11 +17,11 @@ const (
 	maxRetryDelay = time.Second
 )
 
-// ComputeRank returns the index of members[0] in the order in which members
+// ComputeRank returns the index of memberID, or -1, in the order in which members
 // race for position. The order is by rendezvous hash, but takes one member of
 // each zone before a second of any, so that racers fail independently, and it
 // ends with the members that cannot claim.
-func ComputeRank(members []Member, position uint64) int {
+func ComputeRank(members []Member, memberID, position uint64) int {
 	type candidate struct {
 		*Member
 		score uint64
@@ -47,7 +47,7 @@ func ComputeRank(members []Member, position uint64) int {
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.round, b.round) })
-	return slices.IndexFunc(candidates, func(c candidate) bool { return c.Member == &members[0] })
+	return slices.IndexFunc(candidates, func(c candidate) bool { return c.ID == memberID })
 }
 
 // Race is the state of one open position, as one member sees it.
