@@ -1,6 +1,6 @@
 # 1.30 Writes and default reads fail on a store slower than about 2 s
 
-Status: partly fixed; an attempt at the rest failed
+Status: fixed up to 2.9 s with peer links; the rest is a limit
 
 ## Found by
 
@@ -69,13 +69,31 @@ A fourth attempt built that: on a slow store, waiting reads started up to four s
 from 91% to 50% at 3.2 s, and from 53% to 31% without links at 2 s. It was undone: it does nothing for writes, multiplies the listings on a store that is already slow, and takes a listing without a 404 for the tail, which [1.3](1.3-empty-listing-hides-pins.md) forbids. No wrong read was shown.
 No member starts above 3 s, because the read of `cluster.json` has that timeout, as in 0.2.
 
+### Polls that follow the margin
+
+A member now sends eight polls in what their delay leaves of the 3 s, at most 40 a second, unless its own links cause the delay. The timeout and the evidence are unchanged, so no window grows.
+Failed calls of three simulated members, over four seeds:
+
+| Store | Before | Now | GET/s of the cluster |
+|---|---|---|---|
+| 1.5-3.5 s | 5% | 0 | 26, then 35 |
+| 2.7-2.9 s | 80% | 3% | 42, then 108 |
+| 2.85-2.95 s | 91% | 4% | 80, then 132 |
+| 3.1-3.3 s | 90% | 90% | 83 |
+| No links, 1.9-2.1 s, 10 calls of each kind a second | 55% | 61% | 271, then 258 |
+
+A sudden slowdown still expires the check once, and the scan takes about 7 s. The case `near the limit` of `TestCallsSucceedOnSlowStore` passes its limit of 2% with little margin; the table is from a copy of it with other random draws.
+
+A fifth prototype served at up to 5 s. While every known peer reported its position, it extended the check to 10 s. It was not taken: for the entries of an unknown member,
+or of a second process under a known name, it widens the window of 1.4 from 3 s to 10 s. It did nothing for a single member or without links, which are the two cases that remain.
+
 ## Cost
 
 More polls on a slow or throttling store. If a slow store then drops all requests, a first attempt waits up to 12 s.
 
 ## Test
 
-In `internal/log`: `TestCallsSucceedOnSlowStore` and `TestThrottlingSeldomExpiresTailCheck`. Two cases of the first, and `TestStoreSlowerThanTailTimeoutStillServes`, are expected to fail.
+In `internal/log`: `TestCallsSucceedOnSlowStore` and `TestThrottlingSeldomExpiresTailCheck`. The case `no peer links` of the first, and `TestStoreSlowerThanTailTimeoutStillServes`, are expected to fail.
 `TestSlowMemberThatFetchesNoEntryStopsAtItsDeletion` fails with tail listings.
 `TestFirstAttemptOutlastsKnownLatency` and `TestRequestLostAfterStallKeepsItsTimeout` are in `internal/objectstore/retry`.
 

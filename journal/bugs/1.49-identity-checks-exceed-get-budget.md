@@ -1,6 +1,6 @@
 # 1.49 Identity checks exceed the GET budget in a partition
 
-Status: open
+Status: fixed from feature version 5
 
 ## Found by
 
@@ -16,13 +16,12 @@ A linked member fetches a foreign entry, and only then checks the identity, beca
 
 ## Fix
 
-None yet. It needs a cheaper check, in which only the member that acknowledges a write waits.
+Only the member that acknowledges a write waits for a check ([shared-identity-check.md](../shared-identity-check.md)). A cluster at feature version 4 keeps the old cost.
 
 ## Cost
 
-Requests, and a second round trip for each foreign entry. No answer is wrong.
+A read or a watch can briefly see a write into a deleted prefix.
 
 ## Test
 
-The GET limit is an expected failure in the cases `3+4`, `3+4-entered`, `2+2+3` and `old-members-3+4` of `TestPeerFaultsKeepBudgetAndLatency`,
-and in `zone-cut-off` of `TestTreeFaultsKeepBudgetAndLatency`. Their other limits hold.
+The GET limit in the cases `3+4`, `3+4-entered` and `2+2+3` of `TestPeerFaultsKeepBudgetAndLatency`, and in `zone-cut-off` of `TestTreeFaultsKeepBudgetAndLatency`.

@@ -1,6 +1,6 @@
 # 1.50 The last reads of members without the store can wait over 3 s
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -13,16 +13,19 @@ That happened on 8 of 40 seeds with the identity check, and on 6 of 40 without i
 
 ## Cause
 
-Not found.
+A member without the store has one proof for a read: its token in an entry. A token never opened a position, because a probe is cheaper, and under a light load no peer offers its probes.
+So a read whose token missed the last position, or that arrived after it, waited for the next write. The distant member only made a miss likelier.
+On an idle cluster, every default read of such a member timed out.
 
 ## Fix
 
-None.
+A member whose store is failing opens a position for its waiting reads, if none is open and a peer can claim it. It cuts a new token once the last has expired.
+It still passes its first barrier by itself. A follower cuts no token, so one without the store depends on its parent's proofs, which it accepts only while it sees entries.
 
 ## Cost
 
-Such a read is late or times out. No answer is wrong.
+One position for each round of such reads.
 
 ## Test
 
-The same test searches seeds for a pending read, as an expected failure. Its limit on writes still applies to its original seed.
+The same test, on 64 seeds, and `TestMemberWithoutStoreReadsThroughIdlePeers`.
