@@ -7,8 +7,14 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
-// maxOriginQueueLength bounds both queues of an originTracker. The proof of a later own reference covers what they drop.
-const maxOriginQueueLength = 1024
+const (
+	// maxOriginQueueLength bounds both queues of an originTracker. The proof of a later own reference covers what they drop.
+	maxOriginQueueLength = 1024
+	// maxListedEntryCount keeps the proof of a repeated check small.
+	maxListedEntryCount = 4
+	// The time between repeated checks grows by the hedge delay for every backoffAttemptCount of them.
+	backoffAttemptCount = 4
+)
 
 // Coverage names writes that began before a successful read of cluster.json: the records in this
 // member's batches up to Sequence, and those of any member in the entries up to Position.
@@ -150,7 +156,7 @@ func (c *Checker) ScheduleOriginCheck(hedgeDelay time.Duration) (reference logfo
 	dueAt := o.requestedAt + hedgeDelay/4
 	switch {
 	case o.attemptCount > 0 && o.requested.includes(o.needed):
-		dueAt = o.requestedAt + max(hedgeDelay, min(time.Duration(o.attemptCount)*hedgeDelay, MinCheckInterval))
+		dueAt = o.requestedAt + max(hedgeDelay, min(time.Duration(o.attemptCount)*hedgeDelay/backoffAttemptCount, MinCheckInterval))
 	case o.needed.Position <= max(o.proven.Position, o.requested.Position):
 		// The racers of the oldest batch that no check covers have sent checks of their own.
 		covered := max(o.proven.Sequence, o.requested.Sequence)
@@ -170,9 +176,14 @@ func (c *Checker) ScheduleOriginCheck(hedgeDelay time.Duration) (reference logfo
 	return reference, true
 }
 
-// RequestReferenceCheck requests one check for a reference that this member or a peer has drawn.
+// RequestReferenceCheck requests one check for a reference that this member or a peer has drawn. It also lists
+// the last unproven entries: if their racers' checks have failed, every origin in them waits, and one success serves all.
 func (c *Checker) RequestReferenceCheck(reference logformat.BatchReference) {
-	c.requests.IdentityChecks = append(c.requests.IdentityChecks, IdentityCheck{Batches: []logformat.BatchReference{reference}})
+	check, entries := IdentityCheck{Batches: []logformat.BatchReference{reference}}, c.origin.entries
+	for _, entry := range entries[max(len(entries)-maxListedEntryCount, 0):] {
+		check.Batches = append(check.Batches, entry.references...)
+	}
+	c.requests.IdentityChecks = append(c.requests.IdentityChecks, check)
 }
 
 func (c *Checker) checkOriginInvariants() {

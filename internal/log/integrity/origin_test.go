@@ -91,3 +91,12 @@ func TestOriginRepeatsCheckOfItsCommittedBatch(t *testing.T) {
 	c.advanceTime(time.Second)
 	require.Empty(t, c.takeOriginChecks())
 }
+
+func TestCheckForPeerAlsoProvesLastEntries(t *testing.T) {
+	c := newServingChecker(t)
+	batch, proof := createBatch(1, 7)
+	c.commitBatches(batch)
+	requested := logformat.BatchReference{Nonce: 9}
+	c.RequestReferenceCheck(requested)
+	require.Equal(t, []IdentityCheck{{Batches: []logformat.BatchReference{requested, proof.Batches[0]}}}, c.TakeRequests().IdentityChecks)
+}
