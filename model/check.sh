@@ -88,6 +88,7 @@ expect_no_violation tail
 expect_violation tail BUG_DATE_BY_ARRIVAL neverFilled
 expect_violation tail BUG_OLD_LISTING_VERIFIES neverFilled
 expect_violation tail BUG_IGNORE_GAP neverFilled
+expect_violation tail BUG_CHECK_IDENTITY_BEFORE_LISTING neverFilled
 
 expect_no_violation confirmation
 expect_violation confirmation BUG_SKIP_MARKER durability

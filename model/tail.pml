@@ -4,6 +4,7 @@
  * Others commit an entry and a later one that names it. An operator may delete the first once it is
  * older than TIMEOUT, but not while a PUT of it is in flight, so a claim is one step. One member
  * sends concurrent GETs and listings, serves one read and may claim. A survey is a listing here.
+ * The operator may instead delete the whole prefix, as after a move. Only a read of cluster.json shows that.
  *
  * Each "#ifdef BUG_..." drops one rule. check.sh expects a violation for each.
  */
@@ -15,6 +16,7 @@ mtype = { VACANT, STORED, DELETED };
 mtype entry = VACANT;
 byte entryAge, seenAge, requestAge[REQUESTS];
 bool isVerified, knowsEntry;
+bool hasIdentity = true;
 bool hasRead, readNeedsEntry;
 bool staysVerified[REQUESTS]; /* The tail check has held since the request. */
 
@@ -62,7 +64,13 @@ end:
 		fi;
 		requestAge[_pid] = 0; staysVerified[_pid] = isVerified; followsRead = hasRead
 	};
-		answer = (entry == DELETED && !isListing -> VACANT : entry);
+#ifdef BUG_CHECK_IDENTITY_BEFORE_LISTING
+		!isListing || hasIdentity;
+#endif
+		answer = (entry == DELETED && (!isListing || !hasIdentity) -> VACANT : entry);
+#ifndef BUG_CHECK_IDENTITY_BEFORE_LISTING
+		!isListing || hasIdentity;
+#endif
 		d_step {
 			if
 			:: answer == STORED -> knowsEntry = true
@@ -84,6 +92,7 @@ end:
 	do
 	:: d_step { entry == VACANT -> entry = STORED; entryAge = 0 }
 	:: d_step { entry == STORED && entryAge > TIMEOUT -> entry = DELETED }
+	:: d_step { entry == STORED && entryAge > TIMEOUT -> entry = DELETED; hasIdentity = false }
 	:: d_step { !hasRead -> hasRead = true; readNeedsEntry = (entry != VACANT) }
 	:: d_step { isVerified && !knowsEntry -> neverFilled = (entry != DELETED); assert(neverFilled) }
 	:: d_step {

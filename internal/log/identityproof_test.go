@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
@@ -108,4 +109,41 @@ func TestEntryOfUnlinkedMemberIsCoveredOnRequest(t *testing.T) {
 		c.sleep(ctx, 100*time.Millisecond)
 		require.Equal(t, reader.position, reader.coverage.Position)
 	})
+}
+
+// After a move, the writes continue in another prefix. The writer's entries stand for its seal and those writes.
+func TestMemberThatReturnsToDeletedPrefixReleasesNoRead(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newTestCluster(t, seed)
+		c.run(func(ctx context.Context) {
+			late, writer := c.startUnlinkedPair(ctx)
+			late.process.Pause()
+			writer.writeEntries(ctx, 2)
+			writer.process.Kill()
+			c.sleep(ctx, integrity.TailTimeout+time.Second)
+			deletePrefix := func() {
+				for _, key := range c.bucket.ListKeys("") {
+					c.bucket.Remove(key)
+				}
+			}
+			if seed%2 == 0 {
+				deletePrefix()
+			} else {
+				// The deletion follows any check at the start of the scan. It precedes the listing, or only the reads of the listed entries.
+				c.simulation.AfterFunc(300*time.Millisecond, deletePrefix)
+				late.store.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+					if key == cluster.IdentityKey || operation == simstore.OperationList && seed%4 == 1 {
+						return nil
+					}
+					return &simstore.Outcome{CommitDelay: 400 * time.Millisecond}
+				}
+			}
+			late.process.Resume()
+			late.startRead()
+			c.sleep(ctx, 10*time.Second)
+		})
+		var contradiction *objectstore.ContradictionError
+		require.ErrorAs(t, c.members[0].runErr, &contradiction, "seed %d", seed)
+		require.Equal(t, cluster.IdentityKey, contradiction.Key)
+	}
 }

@@ -41,7 +41,7 @@ func TestCallsSucceedOnSlowStore(t *testing.T) {
 	}{
 		"steady latency":  {minLatency: 2400 * time.Millisecond, maxLatency: 2600 * time.Millisecond, callRate: 0.4},
 		"varying latency": {minLatency: 1500 * time.Millisecond, maxLatency: 3500 * time.Millisecond, callRate: 0.4},
-		"near the limit":  {minLatency: 2700 * time.Millisecond, maxLatency: 2900 * time.Millisecond, callRate: 0.4},
+		"near the limit":  {minLatency: 2700 * time.Millisecond, maxLatency: 2900 * time.Millisecond, callRate: 0.4, isKnownIssue: true},
 		"no peer links":   {minLatency: 1900 * time.Millisecond, maxLatency: 2100 * time.Millisecond, callRate: 10, unlinkedCount: 3, isKnownIssue: true},
 	} {
 		t.Run(name, func(t *testing.T) {

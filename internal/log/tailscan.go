@@ -23,10 +23,19 @@ func (l *Log) scanTail(ctx context.Context, request integrity.ScanRequest) error
 	var others []Witness
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
 	group.Go(func() (err error) {
-		if positions, err = l.listPositions(ctx, request.Committed); err == nil {
-			err = l.readLastEntries(ctx, positions, &result)
+		if positions, err = l.listPositions(ctx, request.Committed); err != nil {
+			return err
 		}
-		return err
+		// A deleted prefix looks like a log that has not grown, although the cluster may have moved and gone on.
+		checkIdentity := func() error { return l.store.WaitForIdentity(ctx, l.config.Scheduler.Now()) }
+		group.Go(checkIdentity)
+		if err := l.readLastEntries(ctx, positions, &result); err != nil {
+			return err
+		}
+		if len(positions) > 0 && (result.Gap != 0 || result.LastPosition != positions[len(positions)-1]) {
+			return checkIdentity() // The deletion may have come between the listing and the reads.
+		}
+		return nil
 	})
 	// A store that hides a pin from the collector's listing can hide the witnesses too.
 	group.Go(func() (err error) {
