@@ -28,8 +28,9 @@ const (
 	maxDebtRoundCount = 2
 	// lagSmoothing is the inverse weight of one sample in the lag.
 	lagSmoothing = 8
-	// phaseSmoothing is the inverse share of a difference in lag that one round corrects.
-	phaseSmoothing = 32
+	// phaseSmoothing is the inverse share of a difference in lag that one foreign entry corrects. The long
+	// round of many groups thus corrects more, but at most 1/minRoundSmoothing. Two groups would oscillate at that.
+	phaseSmoothing, minRoundSmoothing = 32, 8
 	// maxCorrectionDivisor keeps corrections from changing the rate by more than an eighth.
 	maxCorrectionDivisor = 8
 )
@@ -133,7 +134,7 @@ func (s *Schedule) Synchronize(position uint64, hint ScheduleHint, minLatency, n
 	s.lag += (min(now-s.ComputeDueTime(position), minGroupTimeout) - s.lag) / (lagSmoothing * foreignCount)
 	if hint.Lag > 0 {
 		limit := s.interval / maxCorrectionDivisor
-		s.anchorAt += min(max((s.lag-hint.Lag)/(phaseSmoothing*foreignCount), -limit), limit)
+		s.anchorAt += min(max((s.lag-hint.Lag)/max(phaseSmoothing, minRoundSmoothing*foreignCount), -limit), limit)
 	}
 }
 
