@@ -17,9 +17,11 @@ import (
 
 func TestDistantFollowerJoinsCoreThatHasLostTheStore(t *testing.T) {
 	t.Parallel()
-	const distantID = 8
-	scenario := scaleScenario{memberCount: distantID, writeRate: 50, duration: 15 * time.Second, countsPendingReads: true, inject: func(c *faultyCluster) {
-		require.True(t, c.members[distantID-1].Status().IsFollower)
+	scenario := scaleScenario{memberCount: 8, writeRate: 50, duration: 15 * time.Second, countsPendingReads: true, inject: func(c *faultyCluster) {
+		// The member that is the last to verify the tail may leave the core instead of the highest ID.
+		core := c.listCoreMembers()
+		require.Len(t, core, 7)
+		distantID := uint64(1 + slices.IndexFunc(c.members, func(member *testMember) bool { return !slices.Contains(core, member) }))
 		c.drawDelay = func(senderID, receiverID uint64) time.Duration {
 			if senderID == distantID || receiverID == distantID {
 				return 25 * time.Millisecond
@@ -27,7 +29,7 @@ func TestDistantFollowerJoinsCoreThatHasLostTheStore(t *testing.T) {
 			return 0
 		}
 		c.simulation.AfterFunc(4*time.Second, func() {
-			for _, member := range c.members[:distantID-1] {
+			for _, member := range core {
 				member.store.Outage = simstore.OutageRefuse
 			}
 		})
