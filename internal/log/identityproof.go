@@ -18,6 +18,8 @@ const (
 	kindIdentityRequest = 51
 	// maxIdentityRequestHops lets a request reach the core from the lowest follower, and ends a cycle of members without the store.
 	maxIdentityRequestHops = 9
+	// maxLatencySpread is the ratio of a slow GET to a fast one, on a store without errors.
+	maxLatencySpread = 6
 )
 
 // Coverage names the writes that began before a successful read of cluster.json.
@@ -105,7 +107,12 @@ func (p *protocol) handleIdentityProof(m identityProof) (isNew bool) {
 }
 
 func (p *protocol) scheduleOriginCheck() {
-	if reference, isRequested := p.checker.ScheduleOriginCheck(p.health.getLatency.getHedgeDelay()); isRequested {
+	// While checks fail, the slow GETs are those of entries that waited for one, and must not slow the repetition.
+	hedgeDelay := p.health.getLatency.getHedgeDelay()
+	if fastLatency := p.health.getLatency.p5; fastLatency > 0 {
+		hedgeDelay = min(hedgeDelay, maxLatencySpread*fastLatency+schedulingMargin)
+	}
+	if reference, isRequested := p.checker.ScheduleOriginCheck(hedgeDelay); isRequested {
 		p.sendIdentityRequest(identityRequest{reference: reference})
 	}
 }
