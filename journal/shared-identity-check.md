@@ -78,7 +78,11 @@ The log's test harness bounded the checks at 1.5 for each claim. It now allows 2
   |---|---|---|---|
   | 1/32 | 188-250 | 88-90 | 104-105 |
   | 1/16 | 186-215 | 87-89 | 104-107 |
-  | **1/8** | 186-194 | 86-90 | 103-106 |
+  | 1/8 | 186-194 | 86-90 | 103-106 |
+
+  Two groups oscillate at 1/8. So each foreign entry now corrects 1/32, up to 1/8 in a round: two groups are unchanged, and five or more have the last row.
+- **Repeated checks were too slow with 70% of the requests failing.** Each origin checked alone, at a hedge delay that the failures had inflated, and the slowest write took over 3 s.
+  A repeated check now also lists the last unproven entries, and its pace follows the fast GETs. The slowest write takes 0.4-1.1 s over 12 seeds.
 
 ## Checks
 

@@ -1,6 +1,6 @@
 # 1.30 Writes and default reads fail on a store slower than about 2 s
 
-Status: fixed up to 2.9 s with peer links; the rest is a limit
+Status: partly fixed; the rest is a limit
 
 ## Found by
 
@@ -82,10 +82,10 @@ Failed calls of three simulated members, over four seeds:
 | 3.1-3.3 s | 90% | 90% | 83 |
 | No links, 1.9-2.1 s, 10 calls of each kind a second | 55% | 61% | 271, then 258 |
 
-A sudden slowdown still expires the check once, and the scan takes about 7 s. The case `near the limit` of `TestCallsSucceedOnSlowStore` passes its limit of 2% with little margin; the table is from a copy of it with other random draws.
+A sudden slowdown still expires the check once, and the scan takes about 7 s. The table is from a copy of `TestCallsSucceedOnSlowStore`. Its case `near the limit` passed the limit of 2% once, by chance. With the check of [1.52](1.52-stale-read-in-deleted-prefix.md) in the scan, 5-7% of its calls fail.
 
 A fifth prototype served at up to 5 s. While every known peer reported its position, it extended the check to 10 s. It was not taken: for the entries of an unknown member,
-or of a second process under a known name, it widens the window of 1.4 from 3 s to 10 s. It did nothing for a single member or without links, which are the two cases that remain.
+or of a second process under a known name, it widens the window of 1.4 from 3 s to 10 s. It did nothing for a single member or without links, as in two of the three cases that remain.
 
 ## Cost
 
@@ -93,7 +93,7 @@ More polls on a slow or throttling store. If a slow store then drops all request
 
 ## Test
 
-In `internal/log`: `TestCallsSucceedOnSlowStore` and `TestThrottlingSeldomExpiresTailCheck`. The case `no peer links` of the first, and `TestStoreSlowerThanTailTimeoutStillServes`, are expected to fail.
+In `internal/log`: `TestCallsSucceedOnSlowStore` and `TestThrottlingSeldomExpiresTailCheck`. Two cases of the first, and `TestStoreSlowerThanTailTimeoutStillServes`, are expected to fail.
 `TestSlowMemberThatFetchesNoEntryStopsAtItsDeletion` fails with tail listings.
 `TestFirstAttemptOutlastsKnownLatency` and `TestRequestLostAfterStallKeepsItsTimeout` are in `internal/objectstore/retry`.
 
