@@ -45,7 +45,7 @@ One client's write has 5.8 in the request as the member sees it, 0.2 to start it
 | The development store arms a timer descriptor, because Go's timers are up to 1 ms late in an idle process | Its lateness falls from 0.5-0.6 to 0.12-0.15 ms when idle. 0.3's sequential write goes from 7.8 to 7.3-7.6. This corrects the instrument, not the product. | Yes, and given to 0.3 in the table |
 | A sole writer claims its position at once, and replaces the last racer | 7.4, 7.6, 7.2 without it; 7.1, 7.4, 6.8 with it. Simulated with 1 ms between members, a write takes exactly the store's latency. | Yes |
 | `GOMAXPROCS` 3 or 12 instead of 6 | 49.7 / 79.9 and 49.7 / 78.8, one run each. The wait only moves between Go's queues and the kernel's. | No |
-| 3% fewer read probes | 30 GETs a second less. No change of latency was measurable. | Yes, for the bill |
+| 3% fewer read probes | 30 GETs a second less. No change of latency was measurable. | No. The table was measured with it; without it the bill rises by a further 0.7%. With it, one case of `TestCoreStaysNearTheStore` had 1.33 copies against a limit of 1.3. That is noise: other seeds gave 1.16-1.34 before these changes. |
 
 | Not built | Reason |
 |---|---|

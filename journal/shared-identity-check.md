@@ -47,7 +47,7 @@ The product gives 57-59 / 86-90 with one member cut off, over four seeds. On rea
 | And step 3 | 49.7 / 82.9 | 36.9 / 59.9 | 1,326 |
 
 So step 3 gains nothing without a fault. It is there for partitions. Steps 1 and 2 could not go in alone: four partition cases of `TestPeerFaultsKeepBudgetAndLatency`
-bound the p99 by a multiple of the undisturbed one, which had fallen. The added GETs are 5.8% of the bill, so read probes gave up 3% of their budget.
+bound the p99 by a multiple of the undisturbed one, which had fallen. The added GETs are 5.8% of the bill.
 With S3's latencies 0.3 had lost almost nothing (62.7 / 87.5 against 62.5 / 85.6), and step 2 saves 140 GETs a second there.
 
 | Rejected without building | Reason |
