@@ -134,7 +134,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	defer m.startDiskAlarm(replicaCtx, g)()
 	m.waitUntilNeeded(servingCtx, g)
 	defer m.startLagMonitor(replicaCtx, g)()
-	go m.runShedding(servingCtx)
+	defer m.startShedding(servingCtx)()
 	for g.lag.waitForMustLeave(servingCtx, false) {
 		server, err := m.listener.Serve(api.Generation{
 			Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id, Zone: m.config.Zone, SendToPeers: m.peers.sendToAll,

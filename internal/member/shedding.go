@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -21,6 +22,17 @@ const (
 	fairShareRatio = 0.85
 	minShedExcess  = 10
 )
+
+// startShedding runs runShedding until stop is called. That waits, because the next generation may replace the registry and the store.
+func (m *member) startShedding(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var task sync.WaitGroup
+	task.Go(func() { m.runShedding(ctx) })
+	return func() {
+		cancel()
+		task.Wait()
+	}
+}
 
 // runShedding spreads the connections that come through a load balancer, which
 // would otherwise stay with the members that took them over in a failure.

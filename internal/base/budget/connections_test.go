@@ -176,6 +176,7 @@ func TestTrialKeepsAStreamButNotAProbeOrALateCall(t *testing.T) {
 				test.use(trial.Client)
 				time.Sleep(2 * trialPeriod)
 				require.NotNil(t, connect(t.Context(), clients, newHost(4)))
+				synctest.Wait() // The previous trial is closed after the next has begun.
 				require.Equal(t, []bool{false, test.isKept, !test.isKept}, []bool{busy.isClosed.Load(), idle.isClosed.Load(), trial.isClosed.Load()})
 			})
 		})
