@@ -59,6 +59,7 @@ The single racer gains so little that its threshold went from 40 to 80 ms: on a 
 | 5-6 s to recover from a burst with 21 or 35 members | A backlog of 4 s drains only through the spare capacity | The wait of 2 s: recovery in 2 s |
 | 7-10 s to recover from throttling | The slowdown fell only with answers, and a slowed member gets few | It halves every 400 ms from a second after the last 503: 3-5 s |
 | A window doubled to 2 MB on 10 Mbit/s | The commit of a large entry empties the link for a moment | No growth while the recent peak is high |
+| 107-136 of 140 sessions ended in a congestion, found by an independent check (a model) | The age of the bulk backlog counted as a write stall, so every member ended its keep-alive streams. The test bed renews again, and reported no lost lease | No stall while a congested group commits the member's batches: 0 of 140 |
 | Two lost GETs stopped a member for 3 s | They looked like a queue, whose margin postponed the third | The download that blocks the log has no margin |
 
 An urgent batch overtakes bulk batches with lower sequences. Two rules had relied on the order: the detection of a process's copy, and the coverage of identity proofs.
@@ -103,6 +104,10 @@ go run ./internal/dev/testbed congestion --cluster-size 7 --link-mbps 60 --log-r
 
 After the stall, the 35 members were normal in the fifth second, and had one of 304 ms in the ninth.
 
+The two original collapses no longer occur. From 30 s after the burst, the seven members had a write p99 of 83 ms in three runs.
+The 21 members on 1 Gbit/s at 13.8 MB/s had 110 and 96 ms in two, and their last second above 250 ms ended 7 and 7 s after the stall.
+At a load average of 200-450, three runs of each failed, with a p99 of 0.4 to 10 s before the trigger.
+
 Without congestion nothing changes. Three alternating runs of `scripts/benchmark reference` on an idle machine, for the commit that added the mechanism:
 
 | | Write p99, ms | Read p99, ms | Members' cores |
@@ -113,9 +118,12 @@ Without congestion nothing changes. Three alternating runs of `scripts/benchmark
 ## Leases
 
 A lag of most members had delayed expiry by up to 10 minutes, to bridge a congestion that did not end. It also kept a dead member's locks for as long as a store was slow.
-Any lag now adds at most a minute.
+Any lag now adds at most a minute. Without the longer delay, a paused member lost no lease in five runs, and repeated bursts none in four of five.
+In the fifth, on the overloaded machine, the load generator stalled and sent no renewal for the four leases that expired.
 
 ## Limits
 
 - A mark also waits for the processors, so a starved member takes itself for congested.
+- With three of five uplinks at 3 Mbit/s for 24 s, 19 of 140 sessions still ended.
+- The test bed lists closed keep-alive channels beside lost leases. A program that uses `Session` loses its locks with the channel.
 - Members of 0.3 answer no marks and have no window.
