@@ -60,6 +60,31 @@ The small changes were sized by their share of the profile before them. None was
 | Ranges, decoders and store requests grow their stacks in one step | 2-4% |
 | A call reaches its budget and address without the chain of contexts, and connections share their common header strings | About 3% |
 
+## Result
+
+Three alternating runs against release 0.3, with the new generator for both, 5 s of warm-up and 15 s at each scale. Times are p50 / p99 in ms. No run had a wrong answer.
+The host took up to 0.6 core on average, least in this build's first run.
+
+| Build | Load | Write | Default read | Cores of five members |
+|---|---|---|---|---|
+| 0.3 | 2x | 68-72 / 103-116 | 48-53 / 87-102 | 15.4, 14.0, 14.5 |
+| This | 2x | 54-55 / 87-91 | 39-41 / 62-67 | 11.6, 12.7, 13.0 |
+| 0.3, one run | 4x | 94 / 389 | 78 / 393 | 18.6, not sustained, with 175,000 errors |
+| This | 4x | 64-76 / 98-125 | 55-67 / 90-121 | 16.1, 17.2, 17.5, sustained each time |
+
+**4x is met, and 9.5 cores at 2x is missed:** the ratio of the medians is 0.88, where the target needs 0.69. The latencies also gain from changes to the log.
+The profile-guided build's gain rests on one run, and these runs do not confirm it. What is left is the flat profile above, and the wake-ups that `GOMAXPROCS=4` and spaced reads avoid.
+The load above 4x and five members with 20 GB were not measured.
+
+**A zone dies.** Three of seven members were killed at 2x and kept down, on 21 cores. Two runs, of which the first had an earlier build. The target for the worst second's p99 was 150 ms.
+
+| Clients | Write | Default read |
+|---|---|---|
+| All | 186, 215 | 279, 311 |
+| Those of the other zones | 128, 121 | 97, 102 |
+
+One second was slow, and 698 and 758 writes in flight lost their connection. The miss is that of the 1,714 clients that move, each of which also resumes 62 watches. It was not profiled.
+
 ## The generator
 
 It used about 57 µs for each request. A read passed through three goroutines, x/net's header encoder kept two maps for each connection, and each connection had its own buffers.
