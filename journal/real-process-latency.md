@@ -4,17 +4,21 @@ Times are p50 / p99 in ms, unless they are called means. [shared-identity-check.
 
 ## Figures
 
-An idle 32-vCPU AMD EPYC virtual machine, the commands of `scripts/benchmark` with runs of 15 s and 8 s, three alternating rounds, and one generator.
-0.3 was built with the precise store described below. No run had an error or a wrong answer. In the first round, given last, the host withheld 3-6% of the processors' time.
+An idle 32-vCPU AMD EPYC virtual machine, the commands of `scripts/benchmark` with shorter runs, three alternating rounds, and one generator.
+0.3 was built with the precise store described below. No run had an error or a wrong answer. The first three rows are from runs of 20 s on the release's code.
+The 5 ms rows are from runs of 8 s, and 3 s for one client, a few commits earlier. In their first round, given last, the host withheld 3-6% of the processors' time.
 
 | | 0.3 | Now | Target |
 |---|---|---|---|
-| Write at 1x | 61.4 / 95.2, 63.0 / 99.3, 68.6 / 117.8 | 49.2 / 78.8, 48.6 / 78.8, 52.7 / 92.2 | 44 / 72, **missed** |
-| Default read at 1x | 44.0 / 80.9, 45.1 / 86.0, 50.2 / 103.4 | 35.8 / 57.3, 35.3 / 56.3, 38.4 / 67.6 | 33 / 50, **missed** |
-| Requests, dollars a month | 4,385, 4,442, 4,293 | 4,633, 4,538, 4,565: 4.7% more | At most 6% more |
+| Write at 1x | 65.5 / 103.4, 63.0 / 97.3, 63.5 / 99.3 | 49.7 / 81.9, 49.7 / 80.9, 48.6 / 80.9 | 44 / 72, **missed** |
+| Default read at 1x | 47.1 / 86.0, 45.1 / 84.0, 45.6 / 82.9 | 35.8 / 56.8, 36.4 / 57.9, 35.3 / 57.3 | 33 / 50, **missed** |
+| Requests, dollars a month | 4,286, 4,321, 4,328 | 4,620, 4,614, 4,578: 6.8% more | At most 6% more, **missed** |
 | Write with one member cut off, simulated | 86 / 120 | 57-59 / 86-90 | 58 / 88 |
 | Write at 1x on a 5 ms store | 9.3 / 14.6, 9.2 / 13.8, 11.5 / 20.0 | 9.5 / 15.1, 9.1 / 13.7, 9.3 / 15.4 | 8.5 / 12, **missed, no gain** |
 | One client's write on that store, p50 | 7.6, 7.3, 8.3 | 7.4, 6.8, 7.1 | 6.5, **missed** |
+
+The added GETs are 5.7% of the bill. The rest is four more PUTs and listings a second, whose source was not found.
+The first working version, `9e7989b`, gave 279 / 582 for writes and 128 / 270 for reads, on 17.3 cores against 12.0, for $10,207, in one run with its own store.
 
 ## Where the time goes
 
@@ -45,7 +49,7 @@ One client's write has 5.8 in the request as the member sees it, 0.2 to start it
 | The development store arms a timer descriptor, because Go's timers are up to 1 ms late in an idle process | Its lateness falls from 0.5-0.6 to 0.12-0.15 ms when idle. 0.3's sequential write goes from 7.8 to 7.3-7.6. This corrects the instrument, not the product. | Yes, and given to 0.3 in the table |
 | A sole writer claims its position at once, and replaces the last racer | 7.4, 7.6, 7.2 without it; 7.1, 7.4, 6.8 with it. Simulated with 1 ms between members, a write takes exactly the store's latency. | Yes |
 | `GOMAXPROCS` 3 or 12 instead of 6 | 49.7 / 79.9 and 49.7 / 78.8, one run each. The wait only moves between Go's queues and the kernel's. | No |
-| 3% fewer read probes | 30 GETs a second less. No change of latency was measurable. | No. The table was measured with it; without it the bill rises by a further 0.7%. With it, one case of `TestCoreStaysNearTheStore` had 1.33 copies against a limit of 1.3. That is noise: other seeds gave 1.16-1.34 before these changes. |
+| 3% fewer read probes | 30 GETs a second less. No change of latency was measurable. | No, although three rounds with it gave a bill 4.7% above 0.3's. With it, one case of `TestCoreStaysNearTheStore` had 1.33 copies against a limit of 1.3. That is noise: other seeds gave 1.16-1.34 before these changes. |
 
 | Not built | Reason |
 |---|---|
