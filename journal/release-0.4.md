@@ -8,19 +8,19 @@ Idle, three alternating runs, with one generator and no wrong answer. [Latency](
 
 | | 0.3 | Now | Target | |
 |---|---|---|---|---|
-| Write at 1x | 61-69 / 95-118 | 49-53 / 79-92 | 44 / 72 | **Missed** |
-| Default read at 1x | 44-50 / 81-103 | 35-38 / 56-68 | 33 / 50 | **Missed** |
-| Request bill | | 4.7% more, and 0.7% for a later change | At most 6% more | Met |
+| Write at 1x | 63-66 / 97-103 | 49-50 / 81-82 | 44 / 72 | **Missed** |
+| Default read at 1x | 45-47 / 83-86 | 35-36 / 57-58 | 33 / 50 | **Missed** |
+| Request bill | | 6.8% more | At most 6% more | **Missed** |
 | Write with one member cut off, simulated | 86 / 120 | 57-59 / 86-90 | 58 / 88 | About met |
 | Write at 1x on a 5 ms store | 9.2-11.5 / 14-20 | 9.1-9.5 / 14-15 | 8.5 / 12 | **Missed** |
 | One client's write there, p50 | 7.3-8.3 | 6.8-7.4 | 6.5 | **Missed** |
 | Load that five members sustain | Not 4x | 4x, in 3 of 3 | 4x | Met |
 | Their cores at 2x | 14.0-15.4 | 11.6-13.0 | 9.5 | **Missed** |
 | Worst second while a zone dies at 2x, two runs | | 186, 215 | 150 | **Missed** |
-| Hand-offs of `client.Mutex` | 7-9 | Not measured | 24 | Needs a write of 42 ms |
-| A read on the proxy's stale-read listener | | Not measured | 1 ms | |
+| Hand-offs of `client.Mutex` | 8.5 for the stock one | 19.2, one run | 24 | **Missed**: each is one write, of about 50 ms on a quiet log |
+| A read on the proxy's stale-read listener | | A mean of 0.97 ms beside a writer, against 46 for a default read; one run | 1 ms | Barely met |
 
-Not measured: etcd in the same run, the plot of latency against load, the JSON gateway and the proxy, 20 GB, the bill of an idle or a small cluster on this code, and the operator's commands beside the reference load.
+The first working version had 279 / 582 for writes, in one run. Not measured: etcd in the same run, the plot of latency against load, the JSON gateway and the proxy, 20 GB, the bill of an idle or a small cluster on this code, and the operator's commands beside the reference load.
 
 ## Flow control
 
@@ -73,7 +73,8 @@ Nobody has checked the narrow trees, distant members, the changes for CPU time o
 - The simulation allows unlinked groups 20 s to recover instead of 5 s. About one fresh capped seed in 150 still fails.
 - The log's peer and tree faults run only at feature version 5, although every upgrade passes through 4. Its overload tests use a model of admission.
 - `TestThrottlingSeldomExpiresTailCheck` and `TestEventsAreBoundedAndChangeNoResult` bound a mean or a sum over seeds, and `TestRequestTakesEffectAtMostOnce` allows a later eviction.
-- Nobody has reviewed the changed setups of the tests of an isolated watch, of lease eviction and of rebalancing.
+- The planted bug `download-takes-hole-as-local` may also be caught as a failure to serve after the final wipe.
+- Nobody has reviewed that, or the changed setups of the tests of an isolated watch, a distant follower, lease eviction and rebalancing.
 
 ## Other open cases
 
