@@ -101,10 +101,11 @@ func TestDamagedLocalDiskCostsNoAnswer(t *testing.T) {
 		pattern string
 		modify  func(content []byte) []byte
 	}{
-		"corrupt tables":     {"*.sst", flipEveryBlock},
-		"truncated tables":   {"*.sst", func(content []byte) []byte { return content[:len(content)/2] }},
-		"corrupt manifest":   {"MANIFEST-*", flipEveryBlock},
-		"truncated manifest": {"MANIFEST-*", func(content []byte) []byte { return content[:len(content)/2] }},
+		"corrupt tables":                  {"*.sst", flipEveryBlock},
+		"truncated tables":                {"*.sst", func(content []byte) []byte { return content[:len(content)/2] }},
+		"corrupt manifest":                {"MANIFEST-*", flipEveryBlock},
+		"truncated manifest":              {"MANIFEST-*", func(content []byte) []byte { return content[:len(content)/2] }},
+		"manifest without a whole record": {"MANIFEST-*", func(content []byte) []byte { return content[:10] }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, 1, nil)
@@ -121,7 +122,10 @@ func TestDamagedLocalDiskCostsNoAnswer(t *testing.T) {
 			}
 			member.Restart()
 			f.requireWrites(member)
-			assert.Contains(t, member.ReadLog(), restoredMessage)
+			// Half of a manifest is an earlier state, from which the member replays if no compaction has deleted its files.
+			if name != "truncated manifest" {
+				assert.Contains(t, member.ReadLog(), restoredMessage)
+			}
 		})
 	}
 }
