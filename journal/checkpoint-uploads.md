@@ -29,5 +29,7 @@ A ceiling that doubles in a minute raised the p99 at 125 MB/s to 37-47 ms.
 - The controller finds a link's limit by exceeding it, once every few minutes of uploading. The maxima above are those moments. The log's latency on a capped link is unmeasured.
 - The chunks of one file are sequential, so an upload of few large files stays below its target.
 - Chunks below 1.5 MiB give no samples. An upload of only such chunks keeps the last rate, or 2 MiB in flight if there is none.
-- During a bulk load of 20 GB at 100 MB/s, most checkpoints took 35 s, but one took 108 s. *Inferred:* a busy store looked like a full link, and the ceiling stayed low.
+- **Uploads still fall behind in a bulk load.** In two preloads of 20 GB on an idle machine, the first checkpoints took up to 36 s. Then one uploaded 2.3 GB in 108 s,
+  and in the other run two uploaded 2.2 GB in 123 s and 6.6 GB in 270 s. That is 18-24 MB/s on an uncapped link, below the former fixed rate.
+  *Inferred:* a busy store looked like a full link, and the ceiling, which takes 5 minutes to double, outlasted the load. Next, log the controller's decisions.
 - The store [copies](lazy-restore.md) the files that the newest checkpoint has. One checkpoint of 12.5 GB copied 6.8 GB and uploaded 1.0 GB in 32 s.

@@ -36,18 +36,39 @@ Prototypes, with 20 GB under the writes of 1x:
 | A new member had linked with one of two peers, and took the other for lost | It served although it was not needed | Links must be missing for a second |
 | Other members would shed connections to a standby member | Review | The record has `serving_early` |
 
-The replay ran at about 70,000 writes a second on a loaded machine. Apply was blocked for less than a tenth of that time, and the lookups of cold keys
+The replay ran at about 70,000 writes a second on a loaded machine, and at about 170,000 on an idle one. On the first, apply was blocked for less than a tenth of the time, and the lookups of cold keys
 took three times its CPU time on other goroutines. **The replay was not made faster**, and the log is not fetched during the download of the index.
 
 ## Measurements
 
 Each figure is from one run.
 
-### One member, during a bulk load's backlog
+### One member
 
-On an idle machine, the member was wiped twice soon after a preload of 20 GB, while the newest verified checkpoint had only 6 and 8 GB.
-It replayed the rest from the log, and served after 68 s at 125 MB/s and 51 s at 750 MB/s. **A wipe is only as quick as the log above the checkpoint is short.**
-At 1x it then had no error. While it downloaded at 125 MB/s, the p99 was 71-80 ms for writes and 103-124 ms for reads.
+20 GB under the writes of 1x, on an idle AMD EPYC machine with 8 cores for the member:
+
+```sh
+printf '%s\n' 'writes 1' 'wait uploaded a checkpoint' 'wait uploaded a checkpoint' 'sleep 3s' 'link 6270' 'wipe ./tailrace' 'load fast 1 3s 25s 0s' |
+    sudo go run ./internal/dev/testbed --steps --tool ./tailrace --data-size 20GB --heap-warm-up-scale 0 --output-dir results \
+    --init-flags '--recovery-window 0' --member-flags '--memory-mib 16384 --log-retention 30s'
+```
+
+| Link, MB/s | Checkpoint, GB | Index and open, s | Entries replayed | Serves after, s | Values local after the open, s |
+|---|---|---|---|---|---|
+| 750 | 12.2 | 2.5 | 13,700, about 290 s of 1x | **18.2** | 33 |
+| 750 | 8.3 | 6.6 | 17,000, with the end of the preload | 51 | 27 |
+| 125 | 6.1 | 5.6 | 9,800, with half of the preload | 68 | 101 |
+
+The last two rows are from an earlier run, before the change to the check's compactions, which wiped the member before its newest checkpoint was verified.
+**No row meets the targets of 7 and 15 s, because each had a long log above its checkpoint**: the [uploads had fallen behind](checkpoint-uploads.md#limits) in the preload.
+*Extrapolated* from the first row, a minute of log gives about 6.5 s at 750 MB/s, and 14 s at 125 MB/s.
+
+Under its share of 1x the member had no error. These are medians of the generator's p99 over each 5 s:
+
+| Run | Write p99, ms | Read p99, ms |
+|---|---|---|
+| Third row, while it downloaded | 71-80 | 103-124 |
+| First row, while it downloaded and just after | 78-114, with a worst second of 303 | 59-126, with a worst second of 186 |
 
 ### All members
 
@@ -73,6 +94,7 @@ The budget is far below the demand. *Extrapolated:* at 1x with 20 GB, about 22,0
 
 ### Not measured
 
+- The time until all data is local against a raw download at 125 MB/s, and a wipe of all members with 20 GB.
 - 50 GB and 50 million keys. *Extrapolated* from the index's size, the first answer takes 2.5 times as long, less the replay.
 - 20 GB in a cgroup of 8 GiB. The one run met a load average of 200, and says nothing about the member.
 - A real cloud store: its throttling, and the speed and digests of its copies.
