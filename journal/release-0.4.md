@@ -38,10 +38,11 @@ The first working version had 279 / 582 for writes, in one run. Not measured: et
 
 | | Now | Target |
 |---|---|---|
-| First answer after a wipe, 20 GB at 125 and 750 MB/s | **68 and 51 s** just after a bulk load, mostly replay. [Details](lazy-restore.md) | 15 and 7 s |
-| Write and read p99 during that download | 71-80 and 103-124 | 100 and 150 |
+| First answer after a wipe, 20 GB at 125 and 750 MB/s | **68 s** just after a bulk load, and **18 s** behind 290 s of log; mostly replay. [Details](lazy-restore.md) | 15 and 7 s |
+| Write and read p99 during that download | 71-114 and 59-126; the worst second had 303 | 100 and 150 |
 | All seven wiped, 2 GB at 0.3x | Serve after 6 s; 22% of reads fail at first; no lease lost | |
 | Next checkpoint after that | 20 s | 60 s at 20 GB |
+| Checkpoint uploads after a bulk load | **18-24 MB/s, slower than 0.3** ([6.48](bugs/6.48-uploads-slow-after-bulk-load.md)) | Keep up |
 | 50 GB and 50 million keys; 20 GB in 8 GiB | Not measured | |
 | Pause of a move at 1x, with 3 GB, one run | 1.6 and 2.6 s without a write; the slowest took **6.0 s**, before a fix | 5 s at 20 GB |
 | 40,000 services; 35 and 100 real members at that load | Not measured | 120 ms |
