@@ -76,7 +76,7 @@ Nobody has checked the narrow trees, distant members, the changes for CPU time o
 - `TestThrottlingSeldomExpiresTailCheck` and `TestEventsAreBoundedAndChangeNoResult` bound a mean or a sum over seeds, and `TestRequestTakesEffectAtMostOnce` allows a later eviction.
 - `TestDamagedLocalDiskCostsNoAnswer` no longer requires a restore after half of a manifest is cut, because a member once replayed correctly from that earlier state. A new case, without a whole record, requires one.
 - The planted bug `download-takes-hole-as-local` may also be caught as a failure to serve after the final wipe.
-- Nobody has reviewed that, or the changed setups of the tests of an isolated watch, a distant follower, lease eviction and rebalancing.
+- Nobody has reviewed the changed setups of the tests of an isolated watch, a distant follower, lease eviction and rebalancing.
 
 ## Other open cases
 
