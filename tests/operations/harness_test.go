@@ -40,7 +40,7 @@ func runCommand(t testing.TB, store *teststore.Server, arguments ...string) (std
 func requireSuccess(t testing.TB, store *teststore.Server, arguments ...string) string {
 	t.Helper()
 	stdout, stderr, err := runCommand(t, store, arguments...)
-	require.NoError(t, err, stderr)
+	require.NoError(t, err, stdout+stderr)
 	return stdout
 }
 

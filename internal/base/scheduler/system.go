@@ -22,7 +22,11 @@ func (System) Go(task func()) { go task() }
 
 // Sleep implements Scheduler.
 func (System) Sleep(ctx context.Context, duration time.Duration) error {
-	return channelSignal(nil).Wait(ctx, max(duration, 0))
+	if duration <= 0 {
+		// Concurrent timers that are already due crash the race detector in a synctest bubble.
+		return ctx.Err()
+	}
+	return channelSignal(nil).Wait(ctx, duration)
 }
 
 // WithCancel implements Scheduler.
