@@ -133,6 +133,7 @@ func fillBucket(t *testing.T, scheme string, getQuota func(usedBytes int64) int6
 func (c *truncatingCluster) verifyWithoutQuota() {
 	c.Store.UpdateFaults(c.t, func(faults *devstore.Faults) { faults.QuotaBytes = 0 })
 	c.writeUntil("a put succeeds", func() bool { return true })
+	testassert.WaitUntil(c.t, "both usable checkpoints are listed", func() bool { return len(c.listObjects("checkpoints/verified/")) >= 2 })
 	for _, member := range c.Members {
 		require.NotRegexp(c.t, "level=ERROR|access denied", member.ReadLog())
 	}

@@ -88,7 +88,7 @@ func (r *Repository) reconcileWith(ctx context.Context, log Log, current catalog
 	}
 
 	isFinished := func(id uint64) bool { return id <= current.LastID && id != current.Pending.ID }
-	garbageKeys, isRetained, err := r.reconcileRetained(ctx, current, isFinished, listCheckpoint)
+	listingKeys, isRetained, err := r.reconcileRetained(ctx, current, isFinished, listCheckpoint)
 	if err != nil {
 		return err
 	}
@@ -97,13 +97,18 @@ func (r *Repository) reconcileWith(ctx context.Context, log Log, current catalog
 			continue
 		}
 		if !isListingIncomplete.Load() {
-			garbageKeys = append(garbageKeys, FormatVerifiedKey(id))
+			listingKeys = append(listingKeys, FormatVerifiedKey(id))
 		} else if manifest, err := r.ReadManifest(ctx, id); err == nil {
 			keepObjects(id, manifest)
 		} else if !errors.Is(err, ErrDamaged) {
 			return err
 		}
 	}
+	// A batch is deleted in any order, and readers take a listed checkpoint without its files for damage.
+	if err := r.store.DeleteGarbage(ctx, listingKeys, nil); err != nil {
+		return err
+	}
+	var garbageKeys []string
 	for _, object := range listing.objects {
 		if id, isValid := parseOwnerID(object.Key, dataPrefix); isValid && isFinished(id) && !referencedKeys[object.Key] && !isRetained(object.Key) {
 			garbageKeys = append(garbageKeys, object.Key)
