@@ -88,6 +88,9 @@ func (f *clientFlags) connect(ctx context.Context) (*clientv3.Client, error) {
 
 func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client *clientv3.Client, err error) {
 	config := f.config
+	if config.DialTimeout <= 0 {
+		return nil, fmt.Errorf("--%sdial-timeout must be positive, not %v", f.prefix, config.DialTimeout)
+	}
 	config.Context, config.Username, config.Endpoints = ctx, f.user, endpoints
 	config.MaxCallSendMsgSize = math.MaxInt32 // The server's limit applies, which can exceed the client's default of 2 MiB.
 	if config.DialOptions, err = f.appendTLSOption(slices.Clip(config.DialOptions), endpoints); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -24,6 +25,8 @@ func listExtremeValues(flag *pflag.Flag) []string {
 	switch kind := flag.Value.Type(); {
 	case kind == "duration":
 		return []string{"-1s", "1ns", "2562047h"}
+	case strings.HasPrefix(kind, "float"):
+		return []string{"-1", "NaN", "Inf"}
 	case kind == "size" || strings.HasPrefix(kind, "int") || strings.HasPrefix(kind, "uint"):
 		return []string{"-1", "2147483647", "9999999999", "9223372036854775807"}
 	}
@@ -50,6 +53,35 @@ func TestNumericFlagsOfServicesWorkOrAreRefusedByName(t *testing.T) {
 					checkFlagValue(t, arguments, "--"+flag.Name, value)
 				}
 			})
+		})
+	}
+}
+
+func TestNumericFlagsOfToolsWorkOrAreRefusedByName(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	store, members := devcluster.ListStoreFlags(c.StoreURL(), c.Store.Endpoint), []string{"--endpoints", c.Endpoints()[0]}
+	// These values are valid, and ask for work that takes hours.
+	longRuns := []string{"top --count=2147483647", "top --count=9999999999", "top --count=9223372036854775807", "bench preload --keys=2147483647"}
+	for commandLine, arguments := range map[string][]string{
+		"history key": members, "locks": members, "watchers": members, "revert key --revision 1": members, "status": store, "log": store,
+		"top --count 1 --interval 100ms": members, "check-store --rounds 10": store, "bench preload --keys 16": members,
+	} {
+		command, _, err := newRootCommand().Find(strings.Fields(commandLine))
+		require.NoError(t, err)
+		command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+			for _, value := range listExtremeValues(flag) {
+				argument := "--" + flag.Name + "=" + value
+				// Nothing answers within 1 ns, which the error of the connection says.
+				if value == "1ns" || slices.Contains(longRuns, strings.TrimPrefix(command.CommandPath(), "tailrace ")+" "+argument) {
+					continue
+				}
+				output, err := testcluster.NewCommand(t, time.Minute, slices.Concat(strings.Fields(commandLine), arguments, []string{argument})...).CombinedOutput()
+				if err != nil {
+					assert.EqualError(t, err, "exit status 1", "%s %s: %s", commandLine, argument, output)
+					assert.Regexp(t, flag.Name+"|future revision", string(output), "%s %s", commandLine, argument)
+				}
+			}
 		})
 	}
 }

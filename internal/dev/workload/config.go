@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"slices"
 	"strings"
 	"time"
 )
@@ -114,12 +113,19 @@ func (c *Config) Validate() error {
 	require(isKnown, "scenario %q is unknown", c.Scenario)
 	require(strings.HasSuffix(c.Prefix, "/"), "prefix %q does not end in a slash", c.Prefix)
 	require(c.ShardIndex >= 0 && c.ShardIndex < c.ShardCount, "shard is %d/%d, expected i/n with 0 <= i < n", c.ShardIndex, c.ShardCount)
+	requireDuration := func(name string, value, minimum time.Duration) {
+		require(value >= minimum && value <= 24*time.Hour, "%s is %v, expected %v to 24h", name, value, minimum)
+	}
 	require(c.Duration >= time.Second && c.Duration <= 24*time.Hour && c.Duration%time.Second == 0,
 		"duration is %v, expected whole seconds from 1s to 24h", c.Duration)
-	require(c.LeaseTTL >= 2*time.Second && c.LeaseTTL%time.Second == 0, "lease-ttl is %v, expected whole seconds from 2s", c.LeaseTTL)
-	require(c.RequestTimeout > 0 && c.HangTimeout > 0, "request-timeout is %v and hang-timeout is %v, expected both above 0", c.RequestTimeout, c.HangTimeout)
-	require(slices.Min([]time.Duration{c.WarmUp, c.LockHoldTime, c.CompactInterval, c.BurstDuration}) >= 0,
-		"warm-up, lock-hold-time, compact-interval and burst-duration must not be negative")
+	require(c.LeaseTTL%time.Second == 0, "lease-ttl is %v, expected whole seconds", c.LeaseTTL)
+	requireDuration("lease-ttl", c.LeaseTTL, 2*time.Second)
+	requireDuration("request-timeout", c.RequestTimeout, time.Millisecond)
+	requireDuration("hang-timeout", c.HangTimeout, time.Millisecond)
+	requireDuration("warm-up", c.WarmUp, 0)
+	requireDuration("lock-hold-time", c.LockHoldTime, 0)
+	requireDuration("compact-interval", c.CompactInterval, 0)
+	requireDuration("burst-duration", c.BurstDuration, 0)
 	requireOffset := func(name string, offset time.Duration) {
 		require(offset >= 0 && offset < c.Duration, "%s is %v, expected an offset within the duration of %v", name, offset, c.Duration)
 	}
@@ -132,7 +138,9 @@ func (c *Config) Validate() error {
 		"leases is %d, but locks need one for each of the %d clients; raise it or set lock-share to 0", c.LeaseCount, c.ClientCount)
 	require(c.UserCount == 1 || c.Password != "", "users is %d, which needs a password", c.UserCount)
 	requireOffset("start-spread", c.Services.StartSpread)
-	require(min(c.Services.DialTimeout, c.Services.KeepAliveTime, c.Services.KeepAliveTimeout) >= 0, "dial-timeout, keepalive-time and keepalive-timeout must not be negative")
+	requireDuration("dial-timeout", c.Services.DialTimeout, 0)
+	requireDuration("keepalive-time", c.Services.KeepAliveTime, 0)
+	requireDuration("keepalive-timeout", c.Services.KeepAliveTimeout, 0)
 	requireRange("endpoints-per-service", float64(c.Services.EndpointCount), 0, float64(len(c.Endpoints)))
 	requireRange("users", float64(c.UserCount), 1, 1e6)
 	requireRange("keys", float64(c.KeyCount), 16, math.MaxInt32)
