@@ -22,12 +22,21 @@ Behind a gateway with a limit of 1 MiB, `init` passed, and one put of 1.1 MB sto
 
 | Option | Result |
 |---|---|
-| Learn the limit, split entries and chunks, and fail the put alone | Rejected: each member may have another route, and any member may claim any batch |
+| Learn the limit, split entries and chunks, and fail the put alone | Rejected as the only measure: each member may have another route, any member may claim any batch, and checkpoints need large bodies too |
 | Write and read the largest entry, 19 MiB, in `init`, `restore`, `import`, `move` and `check-store` | **Chosen.** Any lasting failure refuses the store, because a gateway may also close the connection. |
 | The same at each start | Rejected: too slow on a small link |
 | One PUT of 4 MiB beside a member's self-test, which refuses only on "too large" | **Chosen** |
 
-A limit that appears while members run still stalls writes for each oversized entry. The log names the cause.
+A limit that appears while members run at first still stalled all writes for each oversized one.
+
+| Option | Result |
+|---|---|
+| A test PUT before each large write | Rejected: it doubles the upload, and misses an entry of many small writes |
+| A peer message with the limit | Rejected: routes differ, and one refused claim for each member costs little |
+| Each member remembers its smallest refused claim for a minute | **Chosen.** It halves claims of several batches, and drops a batch that is too large alone. A record of 512 KiB has a batch of its own. |
+
+The writer gets the cause at once, as an unknown outcome, because a member with another route may commit the batch. A follower, which claims nothing, still times out.
+Until a member knows the limit, a batch of many smaller records can exceed it, and they all fail. Chunks of checkpoints are not split, so the log grows until the limit is raised.
 
 ## A batch partly fails
 

@@ -9,7 +9,7 @@ The host had a load of 130-470 on 32 cores, so times show only the order of magn
 |---|---|---|---|---|
 | A member is paused or partitioned during a move, and returns after the deletion of the source | Stale default reads for 1-4 s. No write was acknowledged. | 12 of 12; 0 of 12 with the source kept | A vacant position in a deleted prefix proved a read barrier | The survey of the tail now reads `cluster.json`: 0 of 6. It does not cover a seal that is deleted within 3 s. |
 | A member with a whole database is far behind, the log above it is complete, and each checkpoint has a damaged value chunk | The member never served again. Release 0.3 replayed the log. | 3 of 3; 0 of 3 with 0.3 | The partial database replaced the whole one before its values were verified | Fixed: only a whole checkpoint replaces a usable state. 0 of 2. |
-| The source's quota has room for `move.json` and only some seals | The command retries without end | 2 of 2 | It waits for all 64 seals | Open: [6.47](bugs/6.47-source-fills-while-sealed.md) |
+| The source's quota has room for `move.json` and only some seals | The command retries without end | 2 of 2 | It waits for all 64 seals | Fixed later: [6.47](bugs/6.47-source-fills-while-sealed.md) |
 | All directories of the source are deleted, but `cluster.json` and `move.json` are kept | An empty member with the old `--store` serves an empty state under the cluster's ID, and acknowledges writes | 3 of 3; 0 of 6 with `retired/` kept | `findSealedMove` takes `move.json` without a seal for a move that has not sealed | Fixed: the member exits and names the target. 0 of 1. |
 | A ranged GET fails while a watch reads a large revision | The stream ended. Stock clients resumed, and got the right events. | 1 of 1 | Only small revisions were read again | Fixed: 0 of 1 |
 

@@ -120,6 +120,9 @@ func (p *protocol) claim(s *slot) {
 	}
 	byteCount, maxBytes := 0, p.computeMaxClaimBytes()
 	for _, batch := range p.pool.batches {
+		if !p.bodyLimit.admitsBatch(byteCount, len(batch.Payload), p.now) {
+			continue
+		}
 		if byteCount < maxBytes && (batch.target == s.position && batch.isPending(p.now) || p.needsReproposal(batch)) {
 			entry.Batches = append(entry.Batches, batch.Batch)
 			byteCount += len(batch.Payload)
@@ -195,6 +198,8 @@ func (p *protocol) handleClaimResult(result claimResult) {
 	case result.err == nil:
 		p.counters.WinCount++
 		p.checker.CompareResponse(result.entry.Position, result.entry.Checksum, "accepted this member's create-only PUT")
+	case errors.Is(result.err, objectstore.ErrTooLarge):
+		p.observeOversizedClaim(result.entry.Batches)
 	case !isAnswer:
 		p.counters.UnknownOutcomeCount++
 	case errors.Is(result.err, objectstore.ErrExists):

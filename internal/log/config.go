@@ -98,6 +98,10 @@ type Config struct {
 	// position again. It does not block.
 	OnDamage func(position uint64, cause *objectstore.ContradictionError)
 
+	// OnOversized, if set, is told that this member no longer proposes its batch with sequence, because the
+	// store rejects its size. Another member may still commit the batch. It does not block.
+	OnOversized func(sequence uint64)
+
 	// OnCoverage, if set, is told of each growth of the coverage, which may precede or follow the delivery
 	// of its writes. See EnableOriginConfirmation. It does not block.
 	OnCoverage func(coverage Coverage)

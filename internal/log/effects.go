@@ -2,11 +2,13 @@ package log
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 // executeEffects carries out the effects of one step without blocking.
@@ -29,6 +31,11 @@ func (l *Log) executeEffects(ctx context.Context, group *scheduler.Group, effect
 	if l.config.Prefetch != nil {
 		for _, batch := range effects.prefetches {
 			l.config.Prefetch(batch)
+		}
+	}
+	for _, sequence := range effects.oversizedSequences {
+		if l.config.OnOversized != nil {
+			l.config.OnOversized(sequence)
 		}
 	}
 	if len(effects.delivery.Entries) > 0 || effects.delivery.BarrierEpoch != 0 {
@@ -79,6 +86,9 @@ func (l *Log) sendClaim(ctx context.Context, request claimRequest) {
 	defer objectBuffers.Put(request.object)
 	sentAt := l.config.Scheduler.Now()
 	err := l.store.CreateEntry(ctx, request.entry.Position, *request.object)
+	if errors.Is(err, objectstore.ErrTooLarge) {
+		l.config.Logger.Warn("the store rejects a log entry", "bytes", len(*request.object), "error", err)
+	}
 	result := claimResult{entry: request.entry, latency: l.config.Scheduler.Now() - sentAt, err: err}
 	l.enqueueInput(func(p *protocol) { p.handleClaimResult(result) })
 }

@@ -160,7 +160,7 @@ func (p *protocol) measureFlight() (f flight) {
 func (p *protocol) computeIntakeLimits() intakeLimits {
 	// A window holds several batches, so that it drains and fills evenly.
 	halfWindow := p.flow.window.GetSize() / 2
-	batchBytes := min(halfWindow, targetBatchBytes)
+	batchBytes := p.bodyLimit.limitBatchBytes(min(halfWindow, targetBatchBytes), p.now)
 	if p.hasForeignClaimants() {
 		batchBytes = min(batchBytes, maxContendedBatchBytes)
 	}

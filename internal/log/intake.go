@@ -48,6 +48,8 @@ type openBatch struct {
 	byteCount int
 	// isUrgent means that the batch is outside the window. Otherwise it counts there, and waits for it unless hasUrgentRecord.
 	isUrgent, hasUrgentRecord bool
+	// isSolo means that the batch takes no second record.
+	isSolo bool
 }
 
 // intakeLimits is what flow control allows as of the last step.
@@ -91,9 +93,10 @@ func (in *intake) addRecord(record []byte, priority Priority, now time.Duration)
 		return Ticket{}, false, ErrOverloaded
 	}
 	isFirst = len(queue.batches) == 0
-	if isFirst || in.isClosed(queue.batches[len(queue.batches)-1], batchBytes, now) {
+	isSolo := len(record) >= soloRecordBytes
+	if isFirst || isSolo || in.isClosed(queue.batches[len(queue.batches)-1], batchBytes, now) {
 		in.lastSequence++
-		queue.batches = append(queue.batches, &openBatch{sequence: in.lastSequence, createdAt: now, isUrgent: isUrgent})
+		queue.batches = append(queue.batches, &openBatch{sequence: in.lastSequence, createdAt: now, isUrgent: isUrgent, isSolo: isSolo})
 	}
 	batch := queue.batches[len(queue.batches)-1]
 	batch.records = append(batch.records, record)
@@ -109,7 +112,7 @@ func (in *intake) hasBypassRoom() bool { return in.urgent.byteCount < in.bypassB
 // isClosed requires in.mutex. It also closes an old batch, because its records share one
 // deadline, and an overtaken one, because the Coverage of a sequence includes all lower ones.
 func (in *intake) isClosed(batch *openBatch, batchBytes int, now time.Duration) bool {
-	return batch.byteCount >= batchBytes || now-batch.createdAt > RetryPeriod/20 || batch.sequence < in.highestTakenSequence
+	return batch.isSolo || batch.byteCount >= batchBytes || now-batch.createdAt > RetryPeriod/20 || batch.sequence < in.highestTakenSequence
 }
 
 // takeBatches removes the oldest batches that are still within RetryPeriod: the urgent ones, and others until they reach maxBulkBytes.

@@ -26,6 +26,8 @@ type pooledBatch struct {
 	originID  uint64
 	// isPassive means that the batch came in an update, and is never claimed or proposed.
 	isPassive bool
+	// isOversized means that the store rejects this member's claims with the batch.
+	isOversized bool
 
 	// The remaining fields are set only for the batches that this member has cut (isOwn),
 	// or has taken from a follower (isAdopted).
@@ -40,7 +42,7 @@ type pooledBatch struct {
 
 // isPending reports whether the batch should still be brought into the log.
 func (b *pooledBatch) isPending(now time.Duration) bool {
-	return !b.isDecided && !b.isPassive && now-b.createdAt < RetryPeriod
+	return !b.isDecided && !b.isPassive && !b.isOversized && now-b.createdAt < RetryPeriod
 }
 
 // isUncommitted reports whether the batch is pending, or waits in an entry above committed.

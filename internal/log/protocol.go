@@ -53,6 +53,7 @@ type protocol struct {
 	incarnation uint64
 	// No batch with a sequence up to cutThrough waits in the intake. Urgent batches above it may have been cut too.
 	cutThrough uint64
+	bodyLimit  bodyLimit
 
 	logTime int64
 	// decidedBytes is the size of the entries in slots.
@@ -215,6 +216,7 @@ func (p *protocol) decide(s *slot, entry logformat.Entry) {
 
 func (p *protocol) addToPool(batch *pooledBatch) {
 	p.pool.add(batch)
+	p.dropIfOversized(batch)
 	p.tree.observeBatch(batch)
 	if len(batch.Payload) > 0 {
 		p.effects.prefetches = append(p.effects.prefetches, batch.Batch)

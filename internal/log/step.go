@@ -16,8 +16,10 @@ type effects struct {
 	multicasts []multicast
 	unicasts   []unicast
 	prefetches []logformat.Batch
-	checks     integrity.Requests
-	delivery   Delivery
+	// oversizedSequences are for Config.OnOversized.
+	oversizedSequences []uint64
+	checks             integrity.Requests
+	delivery           Delivery
 	// wakeAt is when step must run again, if no input comes first.
 	wakeAt time.Duration
 }

@@ -84,7 +84,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 			m.logger.Warn("closing the local state failed; the next start replays more of the log", "error", closeErr)
 		}
 	}()
-	if err := m.targetTest.group.Wait(); err != nil {
+	if err := m.targetTest.waitForResult(); err != nil {
 		return err
 	}
 	g.Leases().SetAcceptsRenewals(false)

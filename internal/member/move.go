@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
@@ -134,32 +134,51 @@ func (m *member) waitForTarget(ctx context.Context, move cluster.Move, target ob
 }
 
 // targetTest is the self-test of the store to which the member has followed a move. It takes
-// two seconds on GCS, so it runs while the database opens. The zero value has passed.
+// over a second on GCS, so it runs while the database opens. The zero value has passed.
 type targetTest struct {
-	group  errgroup.Group
+	group  sync.WaitGroup
 	cancel context.CancelFunc
+	// ended is closed once the checks have passed or group has ended, with err.
+	ended chan struct{}
+	err   error
+}
+
+// waitForResult does not wait for the deletion of the test's objects.
+func (t *targetTest) waitForResult() error {
+	if t.ended != nil {
+		<-t.ended
+	}
+	return t.err
 }
 
 // stop ends the test, whose result no longer matters.
 func (t *targetTest) stop() {
 	if t.cancel != nil {
 		t.cancel()
-		_ = t.group.Wait()
+		t.group.Wait()
 	}
 }
 
 func (m *member) startTargetTest(ctx context.Context, move cluster.Move, target objectstore.Backend) {
 	m.targetTest.stop()
 	ctx, cancel := context.WithCancel(ctx)
-	m.targetTest = targetTest{cancel: cancel}
-	source := m.store.Location()
-	m.targetTest.group.Go(func() error {
-		for {
-			if err := selftest.Run(ctx, target); err == nil || ctx.Err() != nil {
-				return ctx.Err()
-			} else if !errors.Is(err, objectstore.ErrUnavailable) {
-				return newFollowError(source, move, err)
+	m.targetTest = targetTest{cancel: cancel, ended: make(chan struct{})}
+	test, source := &m.targetTest, m.store.Location()
+	test.group.Go(func() {
+		for hasPassed := false; ; {
+			err := selftest.RunAndReport(ctx, target, func(err error) {
+				if hasPassed = err == nil; hasPassed {
+					close(test.ended)
+				}
+			})
+			if hasPassed {
+				return
+			} else if ctx.Err() != nil || !errors.Is(err, objectstore.ErrUnavailable) {
+				test.err = cmp.Or(ctx.Err(), newFollowError(source, move, err))
+				close(test.ended)
+				return
 			}
+			m.logger.Warn("repeating the self-test of the move's target", "error", err)
 		}
 	})
 }

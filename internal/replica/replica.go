@@ -127,7 +127,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
 		Position: r.machine.Position(), GetLogTime: r.machine.GetLogTime,
 		Apply: r.applyDelivery, OnCoverage: r.observeCoverage, Prefetch: r.decoder.prefetch,
-		ListWitnesses: r.recovery.ListWitnesses, OnDamage: r.recovery.ReportDamage,
+		ListWitnesses: r.recovery.ListWitnesses, OnDamage: r.recovery.ReportDamage, OnOversized: r.failOversizedBatch,
 	})
 	r.writes.measureStages, r.reads.measureStages = r.measureWriteStages, r.measureReadStages
 	r.enableLogFeatures()

@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -17,6 +20,9 @@ const (
 	requestTimeout       = 7 * time.Second
 	timeoutCheckInterval = 250 * time.Millisecond
 )
+
+// errOversized has the code of an unknown outcome that clientv3 does not retry.
+var errOversized = status.Errorf(codes.Internal, "tailrace: %v; the write takes effect only if another member has a route without that limit", objectstore.ErrTooLarge)
 
 // Propose appends a command to the log and returns its result once it is
 // applied. After an error other than ErrGRPCRequestTooManyRequests, the
@@ -47,6 +53,10 @@ func (r *Replica) StartProposal(proposal command.Command) (pending Pending, inde
 		err = rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	return pending, ticket.Index, err
+}
+
+func (r *Replica) failOversizedBatch(sequence uint64) {
+	r.writes.release(func(group *waitGroup) bool { return group.key == sequence }, nil, errOversized)
 }
 
 // Barrier returns once State includes every write acknowledged before the call.

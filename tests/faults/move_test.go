@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"log"
@@ -118,6 +119,14 @@ type interceptedMove struct {
 
 // startInterceptedMove calls intercept for each request. forward sends it to the store, even after its timeout.
 func (f *fixture) startInterceptedMove(intercept func(methodAndPath string, forward func())) *interceptedMove {
+	return f.startFilteredMove(func(methodAndPath string, forward func()) int {
+		intercept(methodAndPath, forward)
+		return 0
+	})
+}
+
+// startFilteredMove is startInterceptedMove with a status that replaces the response's, unless it is 0.
+func (f *fixture) startFilteredMove(intercept func(methodAndPath string, forward func()) (status int)) *interceptedMove {
 	f.t.Helper()
 	endpoint, err := url.Parse(f.Store.Endpoint)
 	require.NoError(f.t, err)
@@ -128,7 +137,8 @@ func (f *fixture) startInterceptedMove(intercept func(methodAndPath string, forw
 		response := httptest.NewRecorder()
 		if response.Code = http.StatusServiceUnavailable; err == nil {
 			request.Body = io.NopCloser(bytes.NewReader(body))
-			intercept(request.Method+" "+request.URL.Path, func() { proxy.ServeHTTP(response, request.WithContext(f.t.Context())) })
+			status := intercept(request.Method+" "+request.URL.Path, func() { proxy.ServeHTTP(response, request.WithContext(f.t.Context())) })
+			response.Code = cmp.Or(status, response.Code)
 		}
 		maps.Copy(writer.Header(), response.Header())
 		writer.WriteHeader(response.Code)
@@ -260,6 +270,45 @@ func TestMoveIsKilledAboveVacantPositions(t *testing.T) {
 		member.Start()
 	}
 	f.moveCluster(devcluster.StoreURL, secondStoreURL)
+	f.waitForWrites(f.Members...)
+}
+
+// TestMoveFromFullBucket leaves space for three seals, above a vacant position, and for no write of a member.
+func TestMoveFromFullBucket(t *testing.T) {
+	t.Parallel()
+	f := startMovableFixture(t, historycheck.Keys)
+	defer f.checkHistory()
+	f.waitForTruncation()
+	for _, member := range f.Members {
+		member.Stop()
+	}
+	require.NotEmpty(t, testassert.RequireOK(f.bucket.List(t.Context(), "reserve/", 0))(t))
+	var lastKey string
+	for _, object := range testassert.RequireOK(f.bucket.List(t.Context(), "log/", 0))(t) {
+		lastKey = object.Key
+	}
+	lastPosition, _ := logformat.ParseKey(lastKey)
+	var isReserveDeleted, isMoveDecided atomic.Bool
+	var sealCount atomic.Int32
+	move := f.startFilteredMove(func(methodAndPath string, forward func()) (status int) {
+		key, isSourceWrite := strings.CutPrefix(methodAndPath, "PUT /"+devcluster.Bucket+"/dev/")
+		position, _ := logformat.ParseKey(key)
+		switch {
+		case strings.HasPrefix(methodAndPath, "POST ") && isMoveDecided.Load():
+			isReserveDeleted.Store(true)
+		case key == "move.json":
+			isMoveDecided.Store(true)
+		case !isSourceWrite, isReserveDeleted.Load() && position <= lastPosition+1:
+		case position <= lastPosition+1, sealCount.Add(1) > 3:
+			return http.StatusInsufficientStorage
+		}
+		forward()
+		return 0
+	})
+	require.NoError(t, <-move.exited, "%s", &move.output)
+	assert.True(t, isReserveDeleted.Load())
+	f.bucket = f.Store.Open(t, secondStoreURL)
+	f.startMembers(f.Members...)
 	f.waitForWrites(f.Members...)
 }
 

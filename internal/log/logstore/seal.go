@@ -21,10 +21,11 @@ func (o Object) IsSealOf(move cluster.Move) bool {
 	return isSeal && sealed.Seal == newSeal(move, sealed.Seal.Position)
 }
 
-// CreateSeal claims position with a seal of move, and returns the object that then occupies it.
+// CreateSeal claims position with a seal of move, and returns the object that then occupies it. It is of KindVacant only if the bucket is full.
 func (s *Store) CreateSeal(ctx context.Context, move cluster.Move, position uint64) (Object, error) {
 	body := logformat.EncodeSeal(newSeal(move, position))
-	switch isCreated, err := s.getGuardedBucket(s.bucket.Timeout).CreateIfVacant(ctx, logformat.FormatKey(position), body); {
+	switch isCreated, err := s.getGuardedBucket(s.bucket.Timeout).CreateUnlessFull(ctx, logformat.FormatKey(position), body); {
+	case errors.Is(err, objectstore.ErrFull): // A store may check its quota before the condition.
 	case err != nil:
 		return Object{}, err
 	case isCreated:

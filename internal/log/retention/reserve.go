@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // A deletion needs a retirement record first, and a bucket that concurrent uploads have pushed beyond its
@@ -60,6 +61,15 @@ func (c *Collector) fillReserve(ctx context.Context, count int) error {
 		}
 	}
 	return err
+}
+
+// DeleteReserve frees the reserve for a command that must write into a full bucket. Members that continue there restore it.
+func DeleteReserve(ctx context.Context, store objectstore.Store) error {
+	keys := make([]string, maxReserveCount)
+	for index := range keys {
+		keys[index] = formatReserveKey(index)
+	}
+	return retry.DeleteBounded(ctx, store, keys...)
 }
 
 // releaseReserve deletes the reserve, and reports whether it had any object.

@@ -36,6 +36,11 @@ var ErrWrongListing = errors.New("object store does not list exactly the keys af
 // Create calls win and refuses a later one, that Get, GetPrefix and List see a new object,
 // and that ListAfter starts where it should. It takes four round trips, retries transient errors and deletes its objects.
 func Run(ctx context.Context, store objectstore.Store) error {
+	return RunAndReport(ctx, store, func(error) {})
+}
+
+// RunAndReport is Run, and passes the result of the checks to report before the deletion, which waits for a second on GCS.
+func RunAndReport(ctx context.Context, store objectstore.Store, report func(error)) error {
 	var keys []string
 	var group errgroup.Group
 	getPrefix := func(ctx context.Context, key string) ([]byte, error) { return store.GetPrefix(ctx, key, 1) }
@@ -53,6 +58,7 @@ func Run(ctx context.Context, store objectstore.Store) error {
 	keys = append(keys, formatListedKeys(listedPrefix)...)
 	group.Go(func() error { return checkListAfter(ctx, store, listedPrefix) })
 	err := group.Wait()
+	report(err)
 	if err = cmp.Or(err, deleteKeys(ctx, store, keys...)); err != nil {
 		return fmt.Errorf("create-only self-test: %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -25,7 +26,8 @@ const (
 	// groupsPerStep bounds the work that is repeated after truncation has overtaken the copy.
 	groupsPerStep = 128
 	// sealTimeout limits a first attempt while writes wait. It doubles on a slow link.
-	sealTimeout = 500 * time.Millisecond
+	sealTimeout       = 500 * time.Millisecond
+	spacePollInterval = 2 * time.Second
 )
 
 // logCopier copies the log and its retirement records. Each position below nextPosition is
@@ -41,7 +43,8 @@ type logCopier struct {
 
 	nextPosition uint64
 	// The retirement records below nextSegment are copied.
-	nextSegment uint64
+	nextSegment       uint64
+	hasDeletedReserve bool
 }
 
 // skipCopied advances nextPosition past the work of an earlier command.
@@ -218,7 +221,13 @@ func (c *logCopier) sealAndCopy(ctx context.Context, move cluster.Move) error {
 				continue
 			}
 			first := c.nextPosition
-			if index := slices.IndexFunc(objects, func(object logstore.Object) bool { return !object.IsDecoded() }); index >= 0 {
+			if index := slices.IndexFunc(objects, func(object logstore.Object) bool { return !object.IsDecoded() }); index >= 0 && objects[index].Kind == logstore.KindVacant {
+				// The bucket is full. That matters only below the lowest seal.
+				if err := c.freeSpace(ctx, first+uint64(index)); err != nil {
+					return err
+				}
+				objects = objects[:index]
+			} else if index >= 0 {
 				if err := checkSeal(move, first+uint64(index), objects[index:]); err != nil {
 					return err
 				}
@@ -230,6 +239,16 @@ func (c *logCopier) sealAndCopy(ctx context.Context, move cluster.Move) error {
 		return nil
 	})
 	return group.Wait()
+}
+
+// freeSpace precedes another attempt to seal position. Members may have stopped at a higher seal, and then free nothing.
+func (c *logCopier) freeSpace(ctx context.Context, position uint64) error {
+	if c.hasDeletedReserve {
+		c.source.Store.Logger.Warn("waiting for space for the seal in the source", "key", logformat.FormatName(position), "error", objectstore.ErrFull)
+		return scheduler.System{}.Sleep(ctx, spacePollInterval)
+	}
+	c.hasDeletedReserve = true
+	return retention.DeleteReserve(ctx, c.source.Store.Store)
 }
 
 func (c *logCopier) createSeals(ctx context.Context, move cluster.Move) ([]logstore.Object, error) {

@@ -23,6 +23,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -210,6 +211,9 @@ func (p *Plan) decideMove(ctx context.Context, reservation cluster.Reservation, 
 		return cluster.Move{}, err
 	}
 	move, err := cluster.DecideMove(ctx, p.config.Source, proposal)
+	if errors.Is(err, objectstore.ErrFull) && retention.DeleteReserve(ctx, p.config.Source) == nil {
+		move, err = cluster.DecideMove(ctx, p.config.Source, proposal)
+	}
 	return move, addLocation(p.config.Source, err)
 }
 
