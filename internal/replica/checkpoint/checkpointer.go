@@ -91,8 +91,8 @@ func NewCheckpointer(config Config) *Checkpointer {
 	return &Checkpointer{
 		config:     config,
 		limiter:    rateLimiter{scheduler: config.Scheduler},
-		uplink:     newLinkPacer(config.Scheduler),
-		downlink:   newLinkPacer(config.Scheduler),
+		uplink:     newLinkPacer(config.Scheduler, config.History.getTotalBytes),
+		downlink:   newLinkPacer(config.Scheduler, config.History.getTotalBytes),
 		localFiles: indexFiles(config.RestoredFiles),
 	}
 }

@@ -75,6 +75,13 @@ func (h *History) GetHash(position uint64) (hash uint64, isKnown bool) {
 	return h.elements[position-h.firstPosition].hash, true
 }
 
+// getTotalBytes returns the size of the log since the history's origin.
+func (h *History) getTotalBytes() int64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.elements[len(h.elements)-1].totalBytes
+}
+
 // measureGrowth returns the size of the log above position, or zeros if no
 // command changed the state there. Bytes before the history's start are omitted.
 func (h *History) measureGrowth(position uint64) (entryCount uint64, byteCount int64) {

@@ -39,6 +39,7 @@ func (l *rateLimiter) waitFor(ctx context.Context, byteCount int64) error {
 type linkPacer struct {
 	scheduler     scheduler.Scheduler
 	transferEnded scheduler.Signal
+	getLogBytes   func() int64
 
 	mutex      sync.Mutex
 	controller rateController
@@ -48,8 +49,8 @@ type linkPacer struct {
 	inFlightBytes int64
 }
 
-func newLinkPacer(tasks scheduler.Scheduler) *linkPacer {
-	pacer := &linkPacer{scheduler: tasks, transferEnded: tasks.NewSignal(), lastAdmission: tasks.NewLatch()}
+func newLinkPacer(tasks scheduler.Scheduler, getLogBytes func() int64) *linkPacer {
+	pacer := &linkPacer{scheduler: tasks, getLogBytes: getLogBytes, transferEnded: tasks.NewSignal(), lastAdmission: tasks.NewLatch()}
 	pacer.lastAdmission.Open()
 	return pacer
 }
@@ -73,6 +74,7 @@ func (p *linkPacer) runTransfer(ctx context.Context, byteCount int64, transfer f
 	err := transfer()
 	p.mutex.Lock()
 	if p.inFlightBytes -= byteCount; err == nil {
+		p.controller.ceiling.observeLog(p.getLogBytes(), p.scheduler.Now())
 		p.controller.observeTransfer(byteCount, startTime, p.scheduler.Now())
 	}
 	p.mutex.Unlock()

@@ -1,7 +1,6 @@
 package checkpoint
 
 import (
-	"math"
 	"slices"
 	"time"
 )
@@ -20,10 +19,6 @@ const (
 	// maxQueueDelay, and a quarter of the base latency, is the delay of a whole round that counts as congestion.
 	maxQueueDelay    = 25 * time.Millisecond
 	rateGrowthFactor = 1.25
-	// spareBandwidthShare is the part of the measured spare bandwidth that uploads use. The rest is for the log's bursts.
-	spareBandwidthShare = 0.6
-	// ceilingDoublingTime spaces the measurements of the spare bandwidth, each of which fills the link for a moment.
-	ceilingDoublingTime = 5 * time.Minute
 )
 
 // rateController finds the bandwidth that the log leaves in one direction of a link. The rate grows towards
@@ -35,9 +30,7 @@ type rateController struct {
 	targetRate, rate float64
 	// baseLatency is 0 while it is being measured.
 	baseLatency time.Duration
-	// ceiling was set at congestedAt, and is 0 if the link has shown no limit.
-	ceiling     float64
-	congestedAt time.Duration
+	ceiling     rateCeiling
 	// exceededLatency is the limit that the last congested round exceeded.
 	exceededLatency time.Duration
 
@@ -99,7 +92,7 @@ func (c *rateController) setBaseLatency(latency time.Duration) {
 		c.setRate(min(DefaultChunkSize/latency.Seconds()/2, nominalUploadRate))
 	}
 	if latency > c.exceededLatency {
-		c.ceiling = 0 // The delay has outlasted the upload's queue, so it did not measure the link.
+		c.ceiling.clear() // The delay has outlasted the upload's queue, so it did not measure the link.
 	}
 }
 
@@ -107,17 +100,14 @@ func (c *rateController) adjustRate(minLatency, medianLatency, now time.Duration
 	deliveredRate := min(float64(c.roundBytes)/(now-c.roundStartTime).Seconds(), c.rate)
 	if limit := c.getLatencyLimit(); minLatency > limit {
 		c.setRate(spareBandwidthShare * deliveredRate)
-		c.ceiling, c.congestedAt, c.exceededLatency = c.rate, now, limit
-		c.baseLatency, c.minStartTime = 0, now // The window of the measurement drains the queue.
+		c.ceiling.observeCongestion(deliveredRate, now)
+		c.exceededLatency, c.baseLatency, c.minStartTime = limit, 0, now // The window of the measurement drains the queue.
 		return
 	}
 	c.baseLatency = min(c.baseLatency, medianLatency)
 	if deliveredRate < c.rate/2 {
 		return // A rate that was not used has not been tested.
 	}
-	rate := c.rate * rateGrowthFactor
-	if c.ceiling > 0 {
-		rate = min(rate, c.ceiling*math.Exp2(float64(now-c.congestedAt)/float64(ceilingDoublingTime)))
-	}
-	c.setRate(rate)
+	c.ceiling.observeCleanRound(deliveredRate, c.rate == c.targetRate)
+	c.setRate(min(c.rate*rateGrowthFactor, c.ceiling.getMaxRate(now)))
 }
