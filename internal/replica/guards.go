@@ -35,15 +35,21 @@ func EnableLogFeatures(sharedLog *log.Log, featureVersion uint64) {
 // runWitnessReports makes the log check the store when a member record is ahead of it.
 // It also tells the registry when the log last saw the tail.
 func (r *Replica) runWitnessReports(ctx context.Context) error {
+	var previous log.Status
 	var vacantAt time.Duration
 	for reportedSum := uint64(0); ; {
 		if err := r.config.Scheduler.Sleep(ctx, witnessReportInterval); err != nil {
 			return err
 		}
-		if status := r.log.Status(); status.VacantPosition != 0 && status.VacantAt != vacantAt {
-			vacantAt = status.VacantAt
-			r.config.Registry.SetTailSeenAt(r.config.Clock.EstimateTime().Add(vacantAt - r.config.Scheduler.Now()))
+		// A vacancy above a missing entry refutes no record. On a busy log, the prefix has reached only the previous vacancy.
+		current := r.log.Status()
+		for _, status := range []log.Status{current, previous} {
+			if status.VacantPosition != 0 && status.VacantPosition <= current.Committed+1 && status.VacantAt > vacantAt {
+				vacantAt = status.VacantAt
+				r.config.Registry.SetTailSeenAt(r.config.Clock.EstimateTime().Add(vacantAt - r.config.Scheduler.Now()))
+			}
 		}
+		previous = current
 		// The sum changes with any record that is ahead, so one wrong record neither hides the others nor repeats the check.
 		committed, highestPosition, positionSum := r.GetCommittedPosition(), uint64(0), uint64(0)
 		for _, record := range r.config.Registry.GetRecords() {

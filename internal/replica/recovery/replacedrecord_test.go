@@ -1,11 +1,15 @@
 package recovery_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
 func TestRecordRemainsWitnessAfterWipeOfItsMember(t *testing.T) {
@@ -41,4 +45,24 @@ func TestRecordRemainsWitnessAfterWipeOfItsMember(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 6.50: a member that had found the position above a lost tail vacant reported that it had seen the tail.
+func TestMemberBehindMissingEntryRefutesNoRecord(t *testing.T) {
+	runWithoutCheckpoints(t, 1, func(f *fixture) {
+		member := f.members[0]
+		f.writeKeys(member, 20)
+		f.sleepFor(35 * time.Second) // A heartbeat reports the position.
+		member.stop()
+		f.removeEntriesAbove(105)
+		lostAt := member.client.EstimateTime()
+		member.fs = vfs.NewCrashableMem()
+		f.startMember(member)
+		f.sleepFor(time.Minute)
+		assert.False(f.t, f.isServing(member))
+		stored, _ := f.bucket.Lookup(f.bucket.ListKeys("members/")[0])
+		var record registry.Record
+		require.NoError(f.t, json.Unmarshal(stored, &record))
+		assert.Less(f.t, record.TailSeenAt, lostAt)
+	})
 }
