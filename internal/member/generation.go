@@ -111,6 +111,12 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 		replicaResult <- err
 		stopReplica()
 	}()
+	defer context.AfterFunc(ctx, func() {
+		if g.waitForStalledApply(replicaCtx) {
+			m.logger.Warn("stopping without the calls in flight, because apply waits for a value from the store")
+			stopReplica()
+		}
+	})()
 	serveErr := m.serveClients(ctx, replicaCtx, g, startedAt)
 	stopReplica()
 	if err := <-replicaResult; !errors.Is(err, context.Canceled) {

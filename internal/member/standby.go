@@ -14,6 +14,8 @@ const (
 	linkTimeout = time.Second
 	// A member whose input or entries wait for busyLocalDelay has no room for more clients.
 	busyLocalDelay = 25 * time.Millisecond
+	// maxStoppingStall is how long a member that stops lets apply wait for a remote value.
+	maxStoppingStall = 500 * time.Millisecond
 )
 
 // waitUntilNeeded keeps clients away from a partial state, whose reads are slower, while
@@ -42,6 +44,17 @@ func (m *member) waitUntilNeeded(ctx context.Context, g *generation) {
 			return
 		}
 	}
+}
+
+// waitForStalledApply returns true once the calls in flight cannot finish, because apply lacks a
+// remote value. It returns false when ctx ends or the state is whole.
+func (g *generation) waitForStalledApply(ctx context.Context) bool {
+	for g.GetDownloadProgress().WriterStallTime < maxStoppingStall {
+		if !g.State().Store().IsPartial() || !sleep(ctx, standbyPollInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 // standbyCensus counts the live members, as one with a partial state sees them.

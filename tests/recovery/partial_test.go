@@ -42,6 +42,7 @@ func newLargeValue(index int) string {
 type partialFixture struct {
 	*fixture
 	holdsChunks, failsRanges atomic.Bool
+	failedRangeCount         atomic.Int64
 }
 
 func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
@@ -67,6 +68,7 @@ func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
 			_, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last)
 			isChunk := err != nil || last-first > 1<<20
 			if !isChunk && f.failsRanges.Load() {
+				f.failedRangeCount.Add(1)
 				panic(http.ErrAbortHandler)
 			}
 			for isChunk && f.holdsChunks.Load() && request.Context().Err() == nil {
@@ -191,4 +193,34 @@ func TestSingleReplacementServesEarlyOnlyWhenItIsNeeded(t *testing.T) {
 	f.requireLargeValues(member, 0, 100)
 	require.NotContains(t, member.ReadLog(), wholeMessage)
 	f.finishDownloads(member)
+}
+
+func TestStopDoesNotWaitForUnavailableValue(t *testing.T) {
+	f := startPartialFixture(t, 1)
+	member := f.Members[0]
+	member.Wipe()
+	member.Start()
+	member.WaitReady()
+	f.failsRanges.Store(true)
+	key, client := formatLargeKey(3000), member.NewClient()
+	swap := &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: []byte(key), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(newLargeValue(3000))}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("swapped")}}}},
+	}
+	var swaps errgroup.Group
+	swaps.Go(func() error {
+		_, err := pb.NewKVClient(client.ActiveConnection()).Txn(t.Context(), swap)
+		return err
+	})
+	testassert.WaitUntil(t, "apply repeats its ranged GET", func() bool { return f.failedRangeCount.Load() > 3 })
+	member.Stop()
+	require.Error(t, swaps.Wait())
+	require.Contains(t, member.ReadLog(), "stopping without the calls in flight")
+	require.NotContains(t, member.ReadLog(), "level=ERROR")
+
+	f.failsRanges.Store(false)
+	member.Start()
+	member.WaitReady()
+	require.Len(t, testassert.RequireOK(member.NewClient().Get(t.Context(), "swapped"))(t).Kvs, 1)
+	require.Equal(t, 1, strings.Count(member.ReadLog(), restoredMessage), "the stop keeps the partial database")
 }

@@ -138,6 +138,8 @@ type Progress struct {
 	RemainingTime time.Duration
 	// RangeCount counts the ranged GETs, and RefusalCount the fetches that failed with mvcc.ErrValueUnavailable.
 	RangeCount, RefusalCount int64
+	// WriterStallTime is how long apply has waited for one value.
+	WriterStallTime time.Duration
 }
 
 // GetProgress does not block.
@@ -148,6 +150,9 @@ func (d *Download) GetProgress() Progress {
 	progress := Progress{RemainingBytes: q.remainingBytes, RangeCount: d.ranges.requestCount.Load(), RefusalCount: d.ranges.refusalCount.Load()}
 	if doneBytes := q.enabledBytes - q.remainingBytes; q.isEnabled && doneBytes > 0 {
 		progress.RemainingTime = time.Duration(float64(d.config.Scheduler.Now()-q.enabledAt) * float64(q.remainingBytes) / float64(doneBytes))
+	}
+	if d.ranges.writerCount > 0 {
+		progress.WriterStallTime = d.config.Scheduler.Now() - d.ranges.writerActiveAt
 	}
 	return progress
 }

@@ -57,6 +57,9 @@ type rangeQueue struct {
 	runningCount               int
 	runningBytes               int64
 	requestCount, refusalCount atomic.Int64
+	// writerCount calls of Fetch wait with mvcc.FetchForWriter. The last such call began or ended at writerActiveAt.
+	writerCount    int
+	writerActiveAt time.Duration
 }
 
 // findNext returns nil if no request may start.
@@ -105,6 +108,8 @@ func (d *Download) Fetch(extent mvcc.Extent, priority mvcc.FetchPriority) error 
 		ctx = limited
 	} else {
 		priority = mvcc.FetchForWriter
+		d.countWriters(1)
+		defer d.countWriters(-1)
 	}
 	requests, err := d.requestExtent(extent, priority)
 	for index := 0; index < len(requests) && err == nil; index++ {
@@ -124,6 +129,12 @@ func (d *Download) Fetch(extent mvcc.Extent, priority mvcc.FetchPriority) error 
 	d.ranges.refusalCount.Add(1)
 	// The cause is only text, so that its timeout is not taken for the caller's.
 	return fmt.Errorf("%w: %s; retry, or use another member", mvcc.ErrValueUnavailable, err.Error())
+}
+
+func (d *Download) countWriters(change int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.ranges.writerCount, d.ranges.writerActiveAt = d.ranges.writerCount+change, d.config.Scheduler.Now()
 }
 
 // requestExtent returns the requests that make extent local.
