@@ -12,7 +12,7 @@ const (
 	// targetDeliveryBytes is the size beyond which a delivery takes no further entry.
 	targetDeliveryBytes = 1 << 20
 	// targetUpcomingBytes is the size beyond which Delivery.Upcoming takes no further entry.
-	targetUpcomingBytes = 3 * targetDeliveryBytes
+	targetUpcomingBytes = 6 * targetDeliveryBytes
 	// entryOverheadBytes makes empty entries count toward both limits.
 	entryOverheadBytes = 1 << 10
 )

@@ -18,6 +18,11 @@ func (r *Replica) applyDelivery(ctx context.Context, delivery log.Delivery) erro
 	}
 	r.decoder.prefetchEntries(delivery.Entries)
 	r.decoder.prefetchEntries(delivery.Upcoming)
+	if r.isReady.Load() || len(delivery.Upcoming) == 0 {
+		r.machine.SetEventLimit(r.maxEventBytes)
+	} else {
+		r.machine.SetEventLimit(0) // No watcher exists before the end of a replay, and one gap event replaces the copies.
+	}
 	// The log bounds a delivery by its compressed size, which says little about its memory.
 	for entries := delivery.Entries; len(entries) > 0; {
 		converted, err := r.convertNextEntries(entries)
@@ -34,6 +39,14 @@ func (r *Replica) applyDelivery(ctx context.Context, delivery log.Delivery) erro
 		r.reads.releaseThrough(delivery.BarrierEpoch)
 	}
 	return nil
+}
+
+// prefetchBatch ignores the batches that arrive during a replay. They are far ahead of
+// apply, which would wait for a processor behind thousands of their tasks.
+func (r *Replica) prefetchBatch(batch logformat.Batch) {
+	if r.isReady.Load() {
+		r.decoder.prefetch(batch)
+	}
 }
 
 // convertNextEntries converts as many of logEntries as one call of Apply takes.

@@ -29,6 +29,8 @@ const (
 	prefetchMemoryDivisor = 8
 	// entryPrefetchConcurrency is for each delivery. With a task for each batch, apply waited behind hundreds for a processor.
 	entryPrefetchConcurrency = 2
+	// The lookups for prefetchGroupBytes of a replay share an iterator, whose tables take longer to open than to search.
+	prefetchGroupBytes = 512 << 10
 )
 
 // DecodeEntry turns a log entry into the input of the state machine.
@@ -122,44 +124,69 @@ func newBatchDecoder(s scheduler.Scheduler, machine *state.Machine, maxBytes int
 }
 
 func (d *batchDecoder) prefetch(batch logformat.Batch) {
-	if warm := d.admitBatch(batch); warm != nil {
-		d.tasks.Go(warm)
+	if admitted, isAdmitted := d.admitBatch(batch); isAdmitted {
+		d.tasks.Go(func() error {
+			d.warmCaches(admitted)
+			return nil
+		})
 	}
 }
 
-// admitBatch returns the task that decodes batch and warms the caches, or nil if there is no memory for it.
-func (d *batchDecoder) admitBatch(batch logformat.Batch) func() error {
+// admittedBatch is the input of warmCaches.
+type admittedBatch struct {
+	id     logformat.BatchID
+	isOwn  bool
+	decode func() ([]command.Command, error)
+}
+
+// admitBatch fails if there is no memory for batch.
+func (d *batchDecoder) admitBatch(batch logformat.Batch) (admitted admittedBatch, isAdmitted bool) {
 	decode := sync.OnceValues(func() ([]command.Command, error) { return decodeBatch(batch) })
-	if !d.admit(batch.ID, prefetchedBatch{receivedAt: d.scheduler.Now(), payload: batch.Payload, decodedBytes: batch.GetDecodedBytes(), decode: decode}) {
-		return nil
-	}
-	return func() error {
-		scheduler.GrowStack()
+	isAdmitted = d.admit(batch.ID, prefetchedBatch{receivedAt: d.scheduler.Now(), payload: batch.Payload, decodedBytes: batch.GetDecodedBytes(), decode: decode})
+	return admittedBatch{batch.ID, batch.IsOwn, decode}, isAdmitted
+}
+
+// warmCaches decodes batches, and loads what their commands will read.
+func (d *batchDecoder) warmCaches(batches ...admittedBatch) {
+	scheduler.GrowStack()
+	commandLists := make([][]command.Command, len(batches))
+	for index, batch := range batches {
 		// An error matters only if the batch commits, and take reports it then.
-		if commands, err := decode(); err == nil && d.admitTxnBytes(batch.ID, estimateTxnBytes(commands)) {
-			d.machine.Prefetch(commands)
-			d.machine.PrefetchValues(commands, batch.IsOwn)
+		if commands, err := batch.decode(); err == nil && d.admitTxnBytes(batch.id, estimateTxnBytes(commands)) {
+			commandLists[index] = commands
 		}
-		return nil
+	}
+	d.machine.Prefetch(commandLists...)
+	for index, batch := range batches {
+		d.machine.PrefetchValues(commandLists[index], batch.isOwn)
 	}
 }
 
 // prefetchEntries prefetches the batches that no peer has sent, as in a replay, whose caches are cold.
 func (d *batchDecoder) prefetchEntries(entries []logformat.Entry) {
-	var tasks []func() error
+	var groups [][]admittedBatch
+	groupBytes := int64(prefetchGroupBytes)
 	for _, entry := range entries {
 		for _, batch := range entry.Batches {
 			if len(batch.Payload) == 0 || d.isPrefetched(batch.ID) {
 				continue
 			}
-			if warm := d.admitBatch(batch); warm != nil {
-				tasks = append(tasks, warm)
+			admitted, isAdmitted := d.admitBatch(batch)
+			if !isAdmitted {
+				continue
 			}
+			if groupBytes >= prefetchGroupBytes {
+				groups, groupBytes = append(groups, nil), 0
+			}
+			groups[len(groups)-1], groupBytes = append(groups[len(groups)-1], admitted), groupBytes+batch.GetDecodedBytes()
 		}
 	}
-	if len(tasks) > 0 {
+	if len(groups) > 0 {
 		d.tasks.Go(func() error {
-			return scheduler.ForEach(context.Background(), d.scheduler, len(tasks), entryPrefetchConcurrency, func(_ context.Context, index int) error { return tasks[index]() })
+			return scheduler.ForEach(context.Background(), d.scheduler, len(groups), entryPrefetchConcurrency, func(_ context.Context, index int) error {
+				d.warmCaches(groups[index]...)
+				return nil
+			})
 		})
 	}
 }

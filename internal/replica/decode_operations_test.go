@@ -32,7 +32,9 @@ func TestBatchOfManyOperationsIsNotKeptDecoded(t *testing.T) {
 	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: "state", FS: vfs.NewMem(), Deterministic: true}))(t)
 	defer machine.Close()
 	decoder := newBatchDecoder(scheduler.System{}, machine, 4<<20)
-	require.NoError(t, decoder.admitBatch(batch)())
+	admitted, isAdmitted := decoder.admitBatch(batch)
+	require.True(t, isAdmitted)
+	decoder.warmCaches(admitted)
 	assert.Zero(t, decoder.decodedBytes)
 	require.Len(t, testassert.RequireOK(decoder.take(batch))(t), 1)
 }

@@ -81,6 +81,8 @@ type Replica struct {
 	expirer  *lease.Expirer
 	decoder  *batchDecoder
 	clocks   *clockReader
+	// maxEventBytes limits the events of one call of Apply.
+	maxEventBytes int64
 
 	// Callers wait by batch sequence, barrier epoch, revision and covered position.
 	writes, reads, revisions, positions *waitQueue
@@ -107,7 +109,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	r.recovery, err = recovery.Open(ctx, recovery.Config{
 		Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger,
 		Identity: config.Identity, MemberID: config.MemberID, Registry: config.Registry, IsOnOtherPrefix: config.IsOnOtherPrefix,
-		State:       state.Options{Directory: config.Directory, FS: config.FS, CacheSize: config.CacheSize, Deterministic: config.Deterministic, MaxLeaseCount: config.MaxLeaseCount},
+		State:       state.Options{Directory: config.Directory, FS: config.FS, CacheSize: config.CacheSize, Deterministic: config.Deterministic, MaxLeaseCount: config.MaxLeaseCount, DefersPreload: true},
 		Checkpoints: config.Checkpoints, LogRetention: config.LogRetention, DecodeEntry: DecodeEntry,
 	})
 	if err != nil {
@@ -119,14 +121,14 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	}
 	r.clocks = newClockReader(config, r.machine)
 	memoryBytes := cmp.Or(config.ApplyMemoryBytes, defaultMemoryBytes)
-	r.machine.SetEventLimit(memoryBytes / eventMemoryDivisor)
+	r.maxEventBytes = memoryBytes / eventMemoryDivisor
 	r.decoder = newBatchDecoder(config.Scheduler, r.machine, memoryBytes/prefetchMemoryDivisor)
 	r.log = log.New(log.Config{
 		Scheduler: config.Scheduler, Store: r.recovery.Store(), Clock: config.Clock, Pins: r.recovery.Pins(), Transport: config.Transport, Logger: config.Logger,
 		ClusterID: config.Identity.ClusterID, SegmentSize: config.Identity.SegmentSize,
 		MemberID: config.MemberID, Zone: config.Zone, Tuning: config.Tuning,
 		Position: r.machine.Position(), GetLogTime: r.machine.GetLogTime,
-		Apply: r.applyDelivery, OnCoverage: r.observeCoverage, Prefetch: r.decoder.prefetch,
+		Apply: r.applyDelivery, OnCoverage: r.observeCoverage, Prefetch: r.prefetchBatch,
 		ListWitnesses: r.recovery.ListWitnesses, OnDamage: r.recovery.ReportDamage, OnOversized: r.failOversizedBatch,
 	})
 	r.writes.measureStages, r.reads.measureStages = r.measureWriteStages, r.measureReadStages
@@ -150,6 +152,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		if err := r.WaitReady(ctx); err != nil {
 			return err
 		}
+		r.machine.Store().StartPreload()
 		return r.expirer.Run(ctx)
 	})
 	err := group.Wait()

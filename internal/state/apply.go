@@ -124,8 +124,8 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	a := &m.applier
 	a.batch, a.query.reader, a.uncommittedStepCount = batch, batch, 0
 	a.observeSizes()
-	batch.ReserveEvents(countCommands(entries))
 	batch.LimitEvents(a.eventLimit - a.eventBytes)
+	batch.ReserveEvents(countCommands(entries))
 	for i, responseBytes := 0, int64(0); i < len(entries) && responseBytes < maxCommitResponseBytes && a.uncommittedStepCount < maxUncommittedSteps; i++ {
 		if err := a.applyEntry(&entries[i], applied); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,6 +35,7 @@ type Options struct {
 	OnFailure     func(error)
 	Partial       mvcc.PartialFiles
 	IsTransient   bool
+	DefersPreload bool
 
 	// bucketLimits lets tests reach those limits.
 	bucketLimits bucketLimits
@@ -134,6 +136,7 @@ func (o Options) toStoreOptions() mvcc.Options {
 		OnFailure:     o.OnFailure,
 		Partial:       o.Partial,
 		IsTransient:   o.IsTransient,
+		DefersPreload: o.DefersPreload,
 	}
 }
 
@@ -309,8 +312,12 @@ func (m *Machine) Alarms() []*pb.AlarmMember {
 }
 
 // Prefetch warms the caches for commands that will be applied soon.
-func (m *Machine) Prefetch(commands []command.Command) {
-	m.store.Prefetch(appendWrittenKeys(make([][]byte, 0, len(commands)), commands)...)
+func (m *Machine) Prefetch(commandLists ...[]command.Command) {
+	var keys [][]byte
+	for _, commands := range commandLists {
+		keys = appendWrittenKeys(slices.Grow(keys, len(commands)), commands)
+	}
+	m.store.Prefetch(keys...)
 }
 
 // appendWrittenKeys appends the single keys that commands compare or are likely to write.

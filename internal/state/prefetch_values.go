@@ -10,7 +10,7 @@ import (
 // PrefetchValues starts to fetch the values that a partial database needs to apply commands.
 // It does not wait for them. needsResults is Batch.NeedsResults.
 func (m *Machine) PrefetchValues(commands []command.Command, needsResults bool) {
-	if !m.store.IsPartial() {
+	if len(commands) == 0 || !m.store.IsPartial() {
 		return
 	}
 	view, err := m.store.NewView()

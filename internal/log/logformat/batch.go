@@ -16,7 +16,7 @@ const MaxRecordBytes = 8 << 20
 // The constructors fail only on invalid options. The entry has its own checksum.
 var (
 	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithAllLitEntropyCompression(true))
-	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*MaxRecordBytes))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*MaxRecordBytes))
 )
 
 // BatchID identifies a batch for deduplication. Copies of a process that was restored

@@ -26,7 +26,7 @@ const (
 	// minDeferredChunks take one round trip, which is less than a partial database needs to open.
 	minDeferredChunks = 32
 	// unitTableConcurrency keeps seven members within clusterRequestRate at 50 ms for each request.
-	unitTableConcurrency = 20
+	unitTableConcurrency = clusterRequestRate / 7 / 20
 )
 
 // CreateDatabase fills the vacant config.Directory with a synced database, which may be renamed. It leaves

@@ -21,7 +21,15 @@ type eventBuffer struct {
 }
 
 // ReserveEvents allocates room for count more events at once.
-func (b *eventBuffer) ReserveEvents(count int) { b.events = slices.Grow(b.events, count) }
+func (b *eventBuffer) ReserveEvents(count int) {
+	if !b.dropsAllEvents() {
+		b.events = slices.Grow(b.events, count)
+	}
+}
+
+func (b *eventBuffer) dropsAllEvents() bool {
+	return b.eventLimit > 0 && b.eventLimit < eventMemoryOverhead
+}
 
 // LimitEvents bounds the memory of the events that Commit returns. It affects no other result.
 func (b *eventBuffer) LimitEvents(maxBytes int64) { b.eventLimit = max(maxBytes, 1) }
@@ -30,8 +38,8 @@ func (b *eventBuffer) LimitEvents(maxBytes int64) { b.eventLimit = max(maxBytes,
 func (b *eventBuffer) GetEventBytes() int64 { return b.eventBytes }
 
 func (b *eventBuffer) recordEvent(key []byte, current, previous *version) {
-	if current.revision <= b.droppedRevision {
-		b.droppedCount++
+	if current.revision <= b.droppedRevision || b.dropsAllEvents() && len(b.events) == 0 {
+		b.droppedRevision, b.droppedCount = max(b.droppedRevision, current.revision), b.droppedCount+1
 		return
 	}
 	event := current.toEvent(key)

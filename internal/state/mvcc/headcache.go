@@ -2,12 +2,13 @@ package mvcc
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/binary"
 	"math"
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/dchest/siphash"
 
 	"github.com/nilvane/tailrace/internal/base/cacheline"
 )
@@ -32,7 +33,7 @@ type head struct {
 	validFrom int64
 }
 
-// fingerprint stands for a key: its SHA-256 under a secret salt, of which a
+// fingerprint stands for a key: its 128-bit SipHash under a secret salt, of which a
 // lookup compares 111 bits, so that collisions can neither be crafted nor expected.
 type fingerprint struct {
 	check              uint64
@@ -103,7 +104,7 @@ type headSlot struct {
 	setHash, subrevision, number, valueSize uint32
 }
 
-// newHeadCache starts with room for keyCount heads, if headSizing allows it.
+// newHeadCache starts with room for keyCount heads, if headSizing allows it. Each shard stays locked until it is allocated.
 func newHeadCache(headBytes, valueBytes, keyCount int64) *headCache {
 	sizing := newHeadSizing(headBytes, valueBytes)
 	cache := &headCache{
@@ -112,19 +113,22 @@ func newHeadCache(headBytes, valueBytes, keyCount int64) *headCache {
 		sizing:    sizing,
 	}
 	cache.keyCount.Store(keyCount)
-	var allocations sync.WaitGroup
+	placeholderSets := make([]headSet, 1)
 	for index := range cache.shards {
-		allocations.Go(func() {
-			shard, setCount := &cache.shards[index], sizing.selectInitialSetCount(index, keyCount)
+		shard, setCount := &cache.shards[index], sizing.selectInitialSetCount(index, keyCount)
+		shard.mutex.Lock()
+		cache.shardSets[index].Store(&placeholderSets)
+		// The page faults of a large cache overlap the first requests for the log.
+		go func() {
+			defer shard.mutex.Unlock()
 			shard.sets, shard.values = make([]headSet, setCount), valueRing{unitCount: sizing.getValueUnitCount(setCount)}
 			// A fresh page that is read before it is written faults twice, and the
 			// second fault interrupts every core.
 			clear(shard.sets)
 			shard.index = index
 			cache.shardSets[index].Store(new(shard.sets))
-		})
+		}()
 	}
-	allocations.Wait()
 	return cache
 }
 
@@ -136,10 +140,8 @@ func (c *headCache) getMaxHeadCount() int {
 }
 
 func (c *headCache) computeFingerprint(key []byte) fingerprint {
-	var buffer [256]byte
-	sum := sha256.Sum256(append(append(buffer[:0], c.salt[:]...), key...))
-	order := binary.LittleEndian
-	return fingerprint{order.Uint64(sum[:]), order.Uint32(sum[8:]), order.Uint32(sum[12:]), order.Uint16(sum[16:]) | 1}
+	low, high := siphash.Hash128(binary.LittleEndian.Uint64(c.salt[:]), binary.LittleEndian.Uint64(c.salt[8:]), key)
+	return fingerprint{check: low, shardHash: uint32(high) &^ math.MaxUint16, setHash: uint32(high >> 32), tag: uint16(high) | 1}
 }
 
 // scaleHash maps a hash evenly to [0, count).

@@ -23,7 +23,9 @@ func (s *Store) Prefetch(keys ...[]byte) {
 	}
 	defer current.release()
 	slices.SortFunc(missed, bytes.Compare)
-	_ = s.fail(s.fillHeads(slices.CompactFunc(missed, bytes.Equal))) // The failure is reported through Err.
+	missed = slices.CompactFunc(missed, bytes.Equal)
+	s.countPrefetchedKeys(len(missed))
+	_ = s.fail(s.fillHeads(missed)) // The failure is reported through Err.
 }
 
 // fillHeads caches the heads of keys. They share an iterator, whose tables take longer to open than to search.

@@ -40,6 +40,10 @@ type Store struct {
 	// uncheckedBytes counts the bytes applied since paceWrites last checked the backlog.
 	uncheckedBytes atomic.Int64
 
+	// preloadWakeup starts a deferred preload. prefetchedKeyCount counts the lookups that it would have saved.
+	preloadWakeup      chan struct{}
+	prefetchedKeyCount atomic.Int64
+
 	// needsBlobMerge is the last result of checkBlobFileCount.
 	needsBlobMerge atomic.Bool
 
@@ -90,6 +94,7 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 		flushedTables:   make(chan []pebble.TableInfo, maxQueuedFlushes),
 		collectorCursor: formatChunkKey(0, 0),
 		collectorWakeup: make(chan struct{}, 1),
+		preloadWakeup:   make(chan struct{}, 1),
 		hashSlot:        make(chan struct{}, 1),
 		closing:         make(chan struct{}),
 		failed:          make(chan struct{}),

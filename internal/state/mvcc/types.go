@@ -38,6 +38,8 @@ type Options struct {
 	ReadOnly bool
 	// IsTransient disables compactions in a store that is closed at once, because Pebble's Open and Close wait for them.
 	IsTransient bool
+	// DefersPreload leaves the processors to a replay: the head cache is filled only after StartPreload or many lookups.
+	DefersPreload bool
 	// Partial is required if Directory has the file PartialMarkerName.
 	Partial PartialFiles
 	// Logger defaults to a logger that discards its output.

@@ -11,12 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 const (
 	// maxQueuedFlushes bounds the flushes whose locations have yet to be cached.
 	maxQueuedFlushes = 16
 	readAheadBytes   = 1 << 20
+	// preloadedKeysPerLookup keys of a preload take the time of one lookup.
+	preloadedKeysPerLookup = 40
 )
 
 // headUpdates collects the heads of a scan, so that the cache misses of a group overlap.
@@ -47,8 +51,27 @@ func (u *headUpdates) applyHeads() {
 func (s *Store) warmCaches() error {
 	var tasks errgroup.Group
 	tasks.Go(s.readTablesAhead)
-	tasks.Go(func() error { return s.preloadHeads(s.current.Load().counts, getScanWorkerCount()) })
+	tasks.Go(func() error {
+		if s.options.DefersPreload {
+			select {
+			case <-s.preloadWakeup:
+			case <-s.closing:
+				return nil
+			}
+		}
+		return s.preloadHeads(s.current.Load().counts, getScanWorkerCount())
+	})
 	return tasks.Wait()
+}
+
+// StartPreload ends the effect of Options.DefersPreload. It does not block.
+func (s *Store) StartPreload() { wakeup.Notify(s.preloadWakeup) }
+
+// countPrefetchedKeys starts a deferred preload once the lookups have cost as much.
+func (s *Store) countPrefetchedKeys(count int) {
+	if s.prefetchedKeyCount.Add(int64(count))*preloadedKeysPerLookup >= s.heads.keyCount.Load() {
+		s.StartPreload()
+	}
 }
 
 // readTablesAhead brings the index into the page cache with large reads. Block by block, the preload
