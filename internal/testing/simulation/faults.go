@@ -45,7 +45,7 @@ func listFaults() []fault {
 		{name: "clock jump", inject: injectClockJump},
 		{name: "store outage of one member", canOutlastLog: true, inject: injectMemberOutage},
 		{name: "store outage", inject: injectStoreOutage},
-		{name: "store date jump", isExclusive: true, inject: injectDateJump},
+		{name: dateJumpName, isExclusive: true, inject: injectDateJump},
 		{name: "store refuses writes", inject: injectWriteOutage},
 		{name: "store latency spike", inject: injectLatencySpike},
 		{name: "slow store", inject: injectSlowStore},
@@ -209,6 +209,8 @@ func injectWriteOutage(w *simulatedCluster, target *member, wait func()) {
 		m.writeOutcome = nil
 	}
 }
+
+const dateJumpName = "store date jump"
 
 // injectDateJump restarts target meanwhile, because only a starting member takes the date unconfirmed.
 func injectDateJump(w *simulatedCluster, target *member, wait func()) {

@@ -136,12 +136,25 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 	switch {
 	case seed >= FirstDownloadSeed:
 		s.focusOnDownloads(random)
+	case seed >= FirstDateJumpSeed:
+		s.focusOnDateJumps()
 	case seed >= FirstCappedSeed:
 		s.capLinks(random)
 	case seed >= FirstFleetSeed:
 		s.addFollowers(random)
 	}
 	return s
+}
+
+// FirstDateJumpSeed begins the seeds in which the store's date jumps below command.FeatureAgeClock.
+const FirstDateJumpSeed = 8_000_000_000
+
+// focusOnDateJumps leaves enough time between the jumps for a correction of the log's date.
+func (s *scenario) focusOnDateJumps() {
+	s.Faults = slices.DeleteFunc(listFaults(), func(candidate fault) bool { return candidate.name != dateJumpName })
+	s.FeatureVersion, s.HasRaise, s.Mistake = command.FeatureStrictApply, false, mistake{}
+	s.Duration, s.MaxFaultInterval, s.MaxFaultDuration = time.Minute, 40*time.Second, 10*time.Second
+	s.ClientCount, s.MaxThinkTime = 2, time.Second
 }
 
 // focusOnTruncation keeps only the faults that make a member fall behind the

@@ -15,6 +15,7 @@ const (
 	fleetSeedCount    = 24
 	cappedSeedCount   = 16
 	downloadSeedCount = 16
+	dateJumpSeedCount = 6
 	replaySeedCount   = 20
 )
 
@@ -58,6 +59,7 @@ func TestFixedSeeds(t *testing.T) {
 	var seeds []uint64
 	for _, series := range []struct{ first, count uint64 }{
 		{1, fixedSeedCount}, {simulation.FirstFleetSeed, fleetSeedCount}, {simulation.FirstCappedSeed, cappedSeedCount}, {simulation.FirstDownloadSeed, downloadSeedCount},
+		{simulation.FirstDateJumpSeed, dateJumpSeedCount},
 	} {
 		for offset := range series.count {
 			seeds = append(seeds, series.first+offset)
