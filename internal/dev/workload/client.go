@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,10 @@ type client struct {
 	reconnect chan struct{}           // nil unless the client takes part in the mass reconnect
 	isReady   atomic.Bool             // every watch has been created once
 
+	// sessionMutex orders the changes of session. connected is nil unless a call waits for the next one.
+	sessionMutex sync.Mutex
+	connected    chan struct{}
+
 	leases        []lease
 	watchGroups   []keyGroup
 	watches       []watch
@@ -55,21 +60,56 @@ type session struct {
 
 func (c *client) getRecorder(class class) *recorder { return &c.cohort.recorders[class] }
 
-// connect returns a session, or nil once ctx is done.
+// connect returns a session, or nil once ctx is done. As gRPC's pick_first does with a shuffled
+// list, it tries the other endpoints in random order, and backs off only after all have failed.
 func (c *client) connect(ctx context.Context) *session {
-	for attempt := 0; ctx.Err() == nil; attempt++ {
-		endpoints := c.run.endpoints
-		sequence := c.index/len(endpoints) + attempt
-		preferred := c.primary
-		if attempt > 0 {
-			preferred = endpoints[sequence%len(endpoints)]
+	for round := 1; ctx.Err() == nil; round++ {
+		endpoints := slices.Clone(c.run.endpoints)
+		rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+		primaryIndex := slices.Index(endpoints, c.primary)
+		endpoints[0], endpoints[primaryIndex] = c.primary, endpoints[0]
+		isDown := func(e *endpoint) bool { return e.isDown.Load() }
+		if available := slices.DeleteFunc(slices.Clone(endpoints), isDown); len(available) > 0 {
+			endpoints = available
 		}
-		if session := c.openSession(ctx, c.run.chooseEndpoint(preferred, sequence)); session != nil {
-			return session
+		for _, e := range endpoints {
+			if session := c.openSession(ctx, e); session != nil {
+				return session
+			}
 		}
-		sleepFor(ctx, time.Duration(min(attempt, 10))*retryDelay)
+		sleepFor(ctx, time.Duration(min(round, 10))*retryDelay)
 	}
 	return nil
+}
+
+// setSession takes nil for a disconnection.
+func (c *client) setSession(next *session) {
+	c.sessionMutex.Lock()
+	defer c.sessionMutex.Unlock()
+	if c.session.Store(next); next != nil && c.connected != nil {
+		close(c.connected)
+		c.connected = nil
+	}
+}
+
+// waitForNextSession returns once the client has a session other than previous, or after retryDelay. It reports false if ctx is done first.
+func (c *client) waitForNextSession(ctx context.Context, previous *session) bool {
+	c.sessionMutex.Lock()
+	if current := c.session.Load(); current != nil && current != previous {
+		c.sessionMutex.Unlock()
+		return ctx.Err() == nil
+	}
+	if c.connected == nil {
+		c.connected = make(chan struct{})
+	}
+	connected := c.connected
+	c.sessionMutex.Unlock()
+	select {
+	case <-ctx.Done():
+	case <-connected:
+	case <-time.After(retryDelay):
+	}
+	return ctx.Err() == nil
 }
 
 // openSession returns nil if e does not accept a connection.
@@ -108,7 +148,7 @@ func (c *client) verifyToken(ctx context.Context) bool {
 func (c *client) maintainSession(ctx context.Context, current *session) {
 	onResumed := func() { c.isReady.Store(true) }
 	for current != nil {
-		c.session.Store(current)
+		c.setSession(current)
 		next := c.serveSession(ctx, current, sync.OnceFunc(onResumed))
 		disconnectTime := c.run.clock.getTime()
 		onResumed = func() {
@@ -148,7 +188,7 @@ func (c *client) serveSession(ctx context.Context, current *session, onResumed f
 	}
 
 	next = c.waitForSessionEnd(streamContext, current)
-	c.session.Store(next)
+	c.setSession(next)
 	if ctx.Err() == nil && c.run.clock.measurementStart.Load() != 0 {
 		c.cohort.disconnectCount.Add(1)
 	}
@@ -258,7 +298,7 @@ func (c *client) completeCall(ctx context.Context, call unaryCall, last attempt)
 				return last.session, err
 			}
 		}
-		if !sleepFor(ctx, retryDelay) {
+		if !c.waitForNextSession(ctx, last.session) {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 		if time.Now().After(call.deadline) {
