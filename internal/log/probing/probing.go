@@ -67,7 +67,8 @@ func (s Snapshot) ComputeMaxTargetAge(index int, draw float64) time.Duration {
 	// With many probes, some can try a position that only a slow race leaves vacant. If the
 	// store shows entries before it answers their PUTs, they gain more by finding those.
 	if s.ShareCount >= 2 && (s.FindAgeP5 == 0 || s.FindAgeP5 >= s.Put.P5*3/4) {
-		extraAge += s.Get.P5 / 2
+		slowAge := min(s.Get.P5/4, (s.Put.P95-s.Put.P5)/8)
+		safeAge, extraAge = safeAge+slowAge, extraAge+slowAge
 	}
 	return safeAge + time.Duration(draw*float64(extraAge))
 }
