@@ -33,6 +33,7 @@ type budget struct {
 	// polledUntil paces the polls of a schedule.
 	polledUntil time.Duration
 	writes      writeMeter
+	earlyReads  pacing.EarlyReadCredit
 }
 
 // updatePlan takes a snapshot of the group, and divides the budget by it.
@@ -42,6 +43,7 @@ func (p *protocol) updatePlan() {
 		Members: p.budget.snapshot.Members[:0], KnownCount: p.budget.peerCount + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
 		GroupCount: p.schedule.CountGroups(), ForeignGroupCount: p.contention.countForeignGroups(p.now),
 		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
+		PositionRate:       p.growth.entriesPerSecond * max(p.budget.plan.Slowdown, 1),
 		HasForeignSchedule: p.schedule.HasFollowers(), IsRacingObstructed: p.health.losses.IsObstructed(),
 		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay, IsSaturated: p.flow.shared.IsSaturated(), QueueDelay: p.flow.shared.GetDelay(),
 	}
@@ -56,7 +58,7 @@ func (p *protocol) updatePlan() {
 	for _, member := range p.group.members {
 		snapshot.WriteRate += float64(member.link.report.writeRate) // Zero for this member.
 		snapshot.Members = append(snapshot.Members, pacing.Member{
-			ID: member.ID, Zone: member.Zone, CanClaim: member.canClaim, Slowdown: member.slowdown, IdealRacerCount: member.idealRacerCount,
+			ID: member.ID, Zone: member.Zone, CanClaim: member.canRace(), Slowdown: member.slowdown, IdealRacerCount: member.idealRacerCount,
 			LacksLinkReport: member != &p.group.self && member.lacksLinkReport(p.now),
 		})
 	}
@@ -134,25 +136,26 @@ func (m *writeMeter) update(now time.Duration) {
 // growthMeter measures how quickly the log grows. All members measure the same
 // log, so they agree without messages.
 type growthMeter struct {
-	// byteCount bytes have been committed since measuredAt.
-	byteCount       int
-	measuredAt      time.Duration
-	bytesPerSecond  float64
-	meanEntryBytes  float64
-	largeEntryBytes int
+	// entryCount entries of byteCount bytes have been committed since measuredAt.
+	entryCount, byteCount            int
+	measuredAt                       time.Duration
+	entriesPerSecond, bytesPerSecond float64
+	meanEntryBytes                   float64
+	largeEntryBytes                  int
 }
 
 func (g *growthMeter) observeEntry(entry *logformat.Entry) {
 	const smoothing = 32
 	byteCount := logformat.EstimateEncodedBytes(entry.Batches)
-	g.byteCount += byteCount
+	g.entryCount, g.byteCount = g.entryCount+1, g.byteCount+byteCount
 	g.meanEntryBytes += (float64(byteCount) - g.meanEntryBytes) / smoothing
 }
 
 func (g *growthMeter) update(now time.Duration) {
 	if elapsed := now - g.measuredAt; elapsed >= growthInterval {
 		g.bytesPerSecond += (float64(g.byteCount)/elapsed.Seconds() - g.bytesPerSecond) / 4
-		g.byteCount, g.measuredAt = 0, now
+		g.entriesPerSecond += (float64(g.entryCount)/elapsed.Seconds() - g.entriesPerSecond) / 4
+		g.entryCount, g.byteCount, g.measuredAt = 0, 0, now
 	}
 }
 

@@ -38,6 +38,7 @@ func (p *protocol) resolvePositions() {
 		}
 		if !s.isOccupied && !p.tree.isFollower() {
 			p.claimIfDue(s)
+			p.sendEarlyReads(s)
 		}
 		if position <= fetchLimit && (s.isOccupied || !p.tree.reliesOnParent()) && !p.isPolled(s) && !p.isHeldByReplayWindow(s) &&
 			p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
@@ -103,7 +104,7 @@ func (p *protocol) getResolveDelay(s *slot) time.Duration {
 
 func (p *protocol) describeRace(s *slot) pacing.Race {
 	return pacing.Race{
-		Rank: s.rank, OpenedAt: s.openedAt, HasGathered: s.skipsGathering || p.group.hasGathered(s.position),
+		Rank: s.rank, OpenedAt: s.openedAt, IsSequential: s.isSequential, HasGathered: s.skipsGathering || p.group.hasGathered(s.position),
 		ClaimCount: s.claims.count, LastClaimAt: s.claims.lastSentAt,
 		HasFailed: s.claims.count == 1 && s.claims.inFlightCount == 0 && p.health.slowdown == 1 && !s.isRejected,
 		HasNotice: len(s.claimedBatchIDs) > 0, LastNoticeAt: s.lastClaimAt,
@@ -146,7 +147,9 @@ func (p *protocol) claim(s *slot) {
 	}
 	p.requestIdentityChecks(s, entry.Batches)
 	s.claims.observeRequest(p.now)
-	s.uploadBytes = len(*request.object)
+	if s.uploadBytes = len(*request.object); s.claims.count == 1 {
+		p.planEarlyReads(s)
+	}
 	p.health.observeRequest(p.now)
 	p.writes.observeClaim(p.now)
 	p.counters.ClaimCount++

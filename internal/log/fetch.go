@@ -35,6 +35,7 @@ type fetchRequest struct {
 	isPrefixOnly bool
 	// isUncounted means that the fetches of the slot omit the request.
 	isUncounted bool
+	isEarlyRead bool
 }
 
 // fetchResult is the response to a GET.
@@ -154,7 +155,8 @@ func (p *protocol) followTail() {
 	}
 	pollAt = min(pollAt, p.tailReader.lastPollAt+p.group.getStoreSampleInterval())
 	if s := p.getTailSlot(1); s != nil && p.isDue(pollAt) && p.acquireFetch(s) {
-		p.fetch(s, false)
+		// A parent passes the entry on, and a distant follower's sample would nearly always download it again.
+		p.fetch(s, p.tree.reliesOnParent() && p.prefersFingerprints())
 		p.tailReader.lastPollAt = p.now
 		p.scheduleStep(p.now + min(interval, slowInterval))
 	}
@@ -225,7 +227,7 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	if result.isBeyondFrontier {
 		p.adaptReadAhead(result, isVacant)
 	}
-	if result.err == nil && (result.isBeyondFrontier || result.isUncounted) {
+	if result.err == nil && (result.isBeyondFrontier || result.isUncounted && !result.isEarlyRead) {
 		p.barriers.observeOccupiedProbe(result.barrierEpoch)
 	}
 	s := p.slots[result.Position]
@@ -242,6 +244,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		p.tailReader.replay.observeResult(result)
 	} else if result.err == nil {
 		p.barriers.observeFoundEntry(s.openedAt)
+		if result.isEarlyRead {
+			p.budget.earlyReads.ObserveSuccess()
+		}
 	}
 	switch {
 	case isVacant && result.IsExpected:

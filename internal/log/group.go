@@ -36,6 +36,10 @@ type peerState struct {
 	idealRacerCount int
 	// couldClaimAt is the last time at which canClaim was true.
 	couldClaimAt time.Duration
+	// expectedSince is the first opening of a position that the peer has not answered, if it is after heardAt.
+	expectedSince time.Duration
+	// isUnresponsive means that this answer is overdue, so racers neither wait for the peer nor count on it.
+	isUnresponsive bool
 	// proposedThrough is the highest target of the peer's proposals.
 	proposedThrough uint64
 	delay           pacing.PeerDelay
@@ -53,7 +57,7 @@ type peerState struct {
 
 func newPeerState() *peerState {
 	return &peerState{
-		heardAt: distantPast, couldClaimAt: distantPast, referredAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast},
+		heardAt: distantPast, expectedSince: distantPast, couldClaimAt: distantPast, referredAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast},
 		parent: parentLink{reportedAt: distantPast, askedAt: distantFuture}, flow: peerFlow{receivedAt: distantPast},
 		distance: peerDistance{queriedAt: distantPast, reportedAt: distantPast},
 	}
@@ -228,6 +232,7 @@ func (g *group) updateMembers() {
 	delays := make([]pacing.PeerDelay, 0, 16)
 	for _, peer := range g.members[1:] {
 		peer.canClaim = peer.canClaim && g.now-peer.heardAt < racerTimeout
+		peer.isUnresponsive = peer.expectedSince > peer.heardAt && g.now-peer.expectedSince > pacing.ComputeResponseTimeout(g.usualDelay)
 		delays = append(delays, peer.delay)
 	}
 	for _, member := range g.members {
@@ -237,6 +242,17 @@ func (g *group) updateMembers() {
 	}
 	g.usualDelay = pacing.ComputeUsualDelay(delays)
 }
+
+// expectProposals follows the opening of a position, which each running peer answers at once.
+func (g *group) expectProposals() {
+	for _, peer := range g.members[1:] {
+		if peer.expectedSince <= peer.heardAt {
+			peer.expectedSince = g.now
+		}
+	}
+}
+
+func (s *peerState) canRace() bool { return s.canClaim && !s.isUnresponsive }
 
 func (g *group) hasClaimingPeer() bool {
 	return slices.ContainsFunc(g.members[1:], func(peer *peerState) bool { return peer.canClaim })
@@ -288,7 +304,7 @@ func (g *group) acceptsMessage(sender *peerState, received message, ownCommitted
 // hasGathered reports whether every member that keeps up has proposed for position.
 func (g *group) hasGathered(position uint64) bool {
 	for _, member := range g.members {
-		if member.canClaim && !member.delay.IsLate(g.usualDelay) && member.proposedThrough < position {
+		if member.canRace() && !member.delay.IsLate(g.usualDelay) && member.proposedThrough < position {
 			return false
 		}
 	}

@@ -101,6 +101,7 @@ func (p *protocol) requestIdentityChecks(s *slot, batches []logformat.Batch) {
 // handleIdentityProof reports whether m has proven a further batch.
 func (p *protocol) handleIdentityProof(m identityProof) (isNew bool) {
 	if isNew = p.checker.HandleIdentityProof(integrity.IdentityCheck(m)); isNew {
+		p.opener.provenAt = p.now
 		p.tree.sendToFollowers(m)
 	}
 	return isNew

@@ -22,9 +22,12 @@ const maxIdleWriteRate = 2
 // cut their batches for the same position, so the group needs no common clock.
 type opener struct {
 	lastOpenAt time.Duration
-	pacedUntil time.Duration
+	// pacedUntil follows the plan's Interval, and overlapPacedUntil its OverlapInterval.
+	pacedUntil, overlapPacedUntil time.Duration
 	// highestOpen is the highest position that the group has opened.
 	highestOpen uint64
+	// provenAt is when an identity proof last covered further writes, whose responses may have waited for it.
+	provenAt time.Duration
 }
 
 // hasLoad reports whether a position is open, or was a moment ago.
@@ -32,10 +35,16 @@ func (p *protocol) hasLoad() bool {
 	return p.now-p.opener.lastOpenAt < claimGracePeriod/2 || p.frontier > p.committed
 }
 
+// getLastResponseTime returns when the log last let a member answer a write.
+func (p *protocol) getLastResponseTime() time.Duration {
+	return max(p.writes.committedAt, p.opener.provenAt)
+}
+
 // markOpen records that the group races for s.
 func (p *protocol) markOpen(s *slot) {
 	if !s.isOpen {
 		s.isOpen, s.openedAt = true, p.now
+		s.isSequential = s.position == p.committed+1 && p.budget.snapshot.IsSequential(p.now-p.getLastResponseTime())
 		s.isPlanned = !s.isHole && p.budget.acquireOpening()
 		s.rank, s.usedClaimOffset = pacing.ComputeRank(p.budget.snapshot.Members, p.group.self.ID, s.position), p.contention.claimOffset
 	}
@@ -51,6 +60,8 @@ func (p *protocol) observeOpening(position uint64) {
 		p.opener.highestOpen, p.opener.lastOpenAt = position, p.now
 		p.schedule.ObserveOpening(position, p.now)
 		p.opener.pacedUntil = max(p.opener.pacedUntil, p.now+p.budget.plan.Interval)
+		p.opener.overlapPacedUntil = p.budget.plan.AdvanceOverlap(p.opener.overlapPacedUntil, p.now)
+		p.group.expectProposals()
 		p.tree.forwardOpening(position)
 	}
 }
@@ -72,7 +83,10 @@ func (p *protocol) openPosition(hasDemand bool, requestedEpoch uint64) {
 	if p.frontier >= limit || p.isPrefixStalled() || !hasDemand && !p.hasBatchToRepropose() || !p.isDue(p.opener.pacedUntil) {
 		return
 	}
-	if plan := &p.budget.plan; p.frontier > p.committed && plan.OverlapInterval > plan.Interval && !p.isDue(p.opener.lastOpenAt+plan.OverlapInterval) {
+	if plan := &p.budget.plan; p.frontier > p.committed && plan.OverlapInterval > plan.Interval && !p.isDue(p.opener.overlapPacedUntil) {
+		return
+	}
+	if p.frontier == p.committed && !p.isDue(p.getLastResponseTime()+p.budget.snapshot.ComputeCommitDelay()) {
 		return
 	}
 	// A random part of the claim offset keeps foreign groups from choosing the same positions.

@@ -102,6 +102,11 @@ func (b *barriers) chargeProbeBudget() {
 	b.budget.probeCount++
 }
 
+// hasSpareBudget reports whether the probes leave some of this member's share unused, and no prober spends it.
+func (b *barriers) hasSpareBudget() bool {
+	return b.pacedUntil <= b.now && !b.requester.hasProber && b.prober.donatedShareCount == 0
+}
+
 func (b *barriers) chargeRepeatedFetch() {
 	if b.pacedUntil < b.now+maxProbeDebt {
 		b.chargeProbeBudget()

@@ -96,7 +96,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		pool:        batchPool{byID: map[logformat.BatchID]*pooledBatch{}},
 		health:      storeHealth{slowdown: 1, resumedAt: distantPast, throttledAt: distantPast},
 		contention:  newContention(),
-		opener:      opener{lastOpenAt: distantPast, pacedUntil: distantPast},
+		opener:      opener{lastOpenAt: distantPast, pacedUntil: distantPast, overlapPacedUntil: distantPast, provenAt: distantPast},
 		tailReader:  tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast}},
 		growth:      growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
 	}

@@ -49,6 +49,8 @@ type slot struct {
 	usedClaimOffset float64
 	// skipsGathering means that this member's first claim waits for no peer's proposal.
 	skipsGathering bool
+	// isSequential means that the position was opened on an idle log, just after a commit.
+	isSequential bool
 	// isPlanned means that the budget has paid for the racers' first claims.
 	isPlanned bool
 	// isHole means that the position was opened only to fill it.
@@ -79,6 +81,9 @@ type slot struct {
 
 	claims, fetches attempts
 	downloads       downloads
+	// Early reads are due at earlyReadAt, if needsEarlyReads.
+	needsEarlyReads bool
+	earlyReadAt     time.Duration
 	// pollCount counts the GETs of pollForeignPositions, which fetches omits.
 	pollCount int
 	// vacantAt is the send time of the last GET that returned 404, if wasVacant.

@@ -35,6 +35,12 @@ func ComputeUsualDelay(delays []PeerDelay) time.Duration {
 	return time.Duration(delays[(len(delays)-1)/2])
 }
 
+// ComputeResponseTimeout returns how long after an opening a peer that has sent nothing since is presumed dead or paused.
+// Its next message ends that, and a mistake costs a claim more or less, or one interval for its batch.
+func ComputeResponseTimeout(usual time.Duration) time.Duration {
+	return 2*MaxGatherDelay + 4*usual
+}
+
 // ComputeRepairDelay returns how long a batch that a racer holds may still be in
 // transit. Asking for it sooner would double the traffic of congested links.
 func ComputeRepairDelay(usual time.Duration) time.Duration {

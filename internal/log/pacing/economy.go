@@ -1,5 +1,7 @@
 package pacing
 
+import "time"
+
 // A PUT costs the same whether it speeds up one write or a hundred, so a cluster
 // with few writes spends only a part of its budget. journal/real-stores.md has the trade-off.
 const (
@@ -18,4 +20,10 @@ func (s Snapshot) computeEconomyBudget() float64 {
 		return budget
 	}
 	return min(budget, max(budget*(idleBudgetShare+(1-idleBudgetShare)*s.WriteRate/fullBudgetWriteRate), minEconomyBudget))
+}
+
+// AdvanceOverlap returns from when a position may open beside an undecided one, after an opening at now. The value before it
+// was previous. An interval that has passed unused is kept, so that one further write delays no client of a closed loop.
+func (p Plan) AdvanceOverlap(previous, now time.Duration) time.Duration {
+	return min(max(previous+p.OverlapInterval, now), now+p.OverlapInterval)
 }

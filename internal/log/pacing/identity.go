@@ -17,6 +17,8 @@ func (s Snapshot) CountIdentityChecks(plan Plan, race Race, fastGetLatency time.
 	case s.ForeignCount > 0 || s.PutSpread < MaxGatherDelay || plan.Slowdown > 1:
 		// Requests are scarce, or a second read would take as long as the first.
 		return 1
+	case race.IsSequential && plan.RacerCount < MaxRacerCount:
+		return 3
 	}
 	return 2
 }

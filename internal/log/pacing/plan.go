@@ -86,8 +86,8 @@ type Snapshot struct {
 	QueueDelay time.Duration
 	// PeerDelay is from ComputeUsualDelay.
 	PeerDelay time.Duration
-	// GrowthRate is the log's growth in bytes per second.
-	GrowthRate float64
+	// GrowthRate is the log's growth in bytes per second, and PositionRate in entries, as it would be without the slowdown.
+	GrowthRate, PositionRate float64
 	// WriteRate is the records per second that Members and their followers append.
 	WriteRate float64
 }
@@ -135,9 +135,10 @@ func (s Snapshot) ComputeIdealRacerCount() int {
 		// The store answers within the interval, so a retry hedges as well as a second racer.
 		return 1
 	}
-	// With so few writes that each has a position of its own, they wait for no interval.
+	// Writes that need so few positions wait for no interval.
+	positionRate := min(s.WriteRate, s.PositionRate)
 	economyRate := s.computeEconomyBudget() * openingShare
-	affordable := int(min(max(s.PutSpread.Seconds()/2*economyRate, economyRate/(s.WriteRate+1)), float64(s.PutSpread/2/claimSpacing)))
+	affordable := int(min(max(s.PutSpread.Seconds()/2*economyRate, economyRate/(positionRate+1)), float64(s.PutSpread/2/claimSpacing)))
 	if s.PeerDelay > MaxGatherDelay {
 		// Most batches miss their position, which costs less if the next one follows sooner.
 		affordable = min(affordable, MaxRacerCount-1)

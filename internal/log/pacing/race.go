@@ -57,6 +57,8 @@ type Race struct {
 	OpenedAt time.Duration
 	// HasGathered means that every peer which is usually on time has proposed.
 	HasGathered bool
+	// IsSequential is from Snapshot.IsSequential.
+	IsSequential bool
 	// This member has sent ClaimCount claims, the last at LastClaimAt.
 	ClaimCount  int
 	LastClaimAt time.Duration
