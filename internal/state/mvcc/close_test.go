@@ -45,3 +45,47 @@ func TestCloseCancelsCompactions(t *testing.T) {
 	require.Equal(t, expected, computeDigest(t, reopened))
 	require.NoError(t, reopened.Close())
 }
+
+// compactionBlockingFS blocks the writes of compactions until released is closed.
+type compactionBlockingFS struct {
+	vfs.FS
+	released chan struct{}
+}
+
+type blockedFile struct {
+	vfs.File
+	released chan struct{}
+}
+
+func (f compactionBlockingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err == nil && category == compactionCategory && strings.HasSuffix(name, tableSuffix) {
+		return blockedFile{file, f.released}, nil
+	}
+	return file, err
+}
+
+func (f blockedFile) Write(data []byte) (int, error) {
+	<-f.released
+	return f.File.Write(data)
+}
+
+func TestOpenWaitsForNoCompaction(t *testing.T) {
+	disk := &compactionDelayingFS{FS: vfs.NewMem()}
+	store := openTestStore(t, Options{FS: disk})
+	disk.store.Store(store)
+	for disk.delayedPath.Load() == nil {
+		require.NoError(t, writeUntilFailure(store, 1))
+	}
+	expected := computeDigest(t, store)
+	require.NoError(t, store.Close())
+
+	blocking := compactionBlockingFS{disk.FS, make(chan struct{})}
+	timeout := time.AfterFunc(time.Minute, func() { close(blocking.released) })
+	reopened := openTestStore(t, Options{FS: blocking})
+	require.True(t, timeout.Stop(), "Open has waited for a compaction")
+	close(blocking.released)
+	require.Equal(t, expected, computeDigest(t, reopened))
+	require.NoError(t, reopened.Close())
+	require.NoError(t, reopened.Err())
+}

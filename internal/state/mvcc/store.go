@@ -57,7 +57,7 @@ type Store struct {
 	needsPreviousValues atomic.Bool
 
 	backgroundTasks sync.WaitGroup
-	// cancelsCompactions is set by Close. Pebble would wait for them, for seconds in which the member serves nothing.
+	// cancelsCompactions is set during Open and by Close. Pebble would wait for them, for seconds in which the member serves nothing.
 	cancelsCompactions atomic.Bool
 
 	isClosed atomic.Bool
@@ -102,7 +102,9 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 	s.blobs = &blobReader{store: s, maxFileCount: int64(budget.GetDescriptors().BlobFileCount)}
 	s.lastInsertion.Store(noInsertion)
 	var err error
-	if s.database, err = pebble.Open(options.Directory, s.buildPebbleOptions()); err != nil {
+	s.cancelsCompactions.Store(!options.Deterministic)
+	s.database, err = pebble.Open(options.Directory, s.buildPebbleOptions())
+	if s.cancelsCompactions.Store(false); err != nil {
 		// engineFS hides the first failure from Pebble, whose own error is then only a consequence.
 		return nil, fmt.Errorf("%w: open %s: %w", ErrStorage, options.Directory, errors.Join(s.Err(), err))
 	}
