@@ -14,12 +14,13 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
 
 const logOnlyRequestTimeout = 2 * time.Second
 
 // RunLogOnly runs a member that registers, links to its peers and follows the log
-// from its first position, but has no state and serves no client. It passes the
+// from its newest checkpoint, but has no state and serves no client. It passes the
 // log to use, and returns when either fails. Only the test bed calls it.
 func RunLogOnly(ctx context.Context, config Config, store objectstore.Backend, logger *slog.Logger, use func(context.Context, *log.Log) error) error {
 	m := &member{config: config, logger: logger, store: store}
@@ -29,7 +30,13 @@ func RunLogOnly(ctx context.Context, config Config, store objectstore.Backend, l
 	m.followLog = func(ctx context.Context) error {
 		logStore := logstore.New(retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger, Timeout: logOnlyRequestTimeout}, m.identity)
 		pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: logStore.GuardMutations(store), Clock: store, Logger: logger, LogStore: logStore})
+		// A new cluster has no manifest, and so position 0.
+		newest, err := checkpoint.NewRepository(scheduler.System{}, store, store, m.identity.ClusterID, logger).FindNewestManifest(ctx)
+		if err != nil {
+			return err
+		}
 		log := log.New(log.Config{
+			Position:  newest.Position,
 			Scheduler: scheduler.System{}, Store: logStore, Clock: store, Pins: pins, Transport: m.peers.transport, Logger: logger,
 			ClusterID: m.identity.ClusterID, SegmentSize: m.identity.SegmentSize, MemberID: m.id, Zone: config.Zone, Tuning: m.config.Tuning,
 			// The member reports neither readiness nor progress. Otherwise its peers would leave

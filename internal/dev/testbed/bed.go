@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 )
 
@@ -38,6 +39,9 @@ type bed struct {
 	executable string
 	// directory is deleted with the bed.
 	directory string
+
+	// isStoreReused is set if --store-dir had the cluster of an earlier run.
+	isStoreReused bool
 
 	store, member *devcluster.Process
 	logOnly       []*devcluster.Process
@@ -109,6 +113,8 @@ func (b *bed) runCleanups() (err error) {
 
 func (b *bed) getStoreDirectory() string { return filepath.Join(b.directory, "store") }
 
+func (b *bed) getObjectDirectory() string { return filepath.Join(b.getStoreDirectory(), "objects") }
+
 func (b *bed) getMemberDirectory() string { return filepath.Join(b.directory, memberName) }
 
 func (b *bed) getLogPath(name string) string { return filepath.Join(b.outputDirectory, name+".log") }
@@ -122,10 +128,17 @@ func (b *bed) createDirectories(context.Context) error {
 	if err := os.Mkdir(b.outputDirectory, 0o755); err != nil {
 		return fmt.Errorf("--output-dir must not hold an earlier run: %w", err)
 	}
-	if err := unix.Mount("tmpfs", b.getStoreDirectory(), "tmpfs", 0, "size=75%"); err != nil {
-		return fmt.Errorf("mount a tmpfs for the store: %w", err)
+	if err := b.mountDirectory("tmpfs", b.getStoreDirectory(), 0); err != nil || b.storeDirectory == "" {
+		return err
 	}
-	b.addCleanup(func() error { return unix.Unmount(b.getStoreDirectory(), 0) })
+	return b.mountDirectory(b.storeDirectory, b.getObjectDirectory(), unix.MS_BIND)
+}
+
+func (b *bed) mountDirectory(source, target string, flags uintptr) error {
+	if err := errors.Join(os.MkdirAll(target, 0o700), unix.Mount(source, target, "tmpfs", flags, "size=75%")); err != nil {
+		return fmt.Errorf("mount %s for the store: %w", source, err)
+	}
+	b.addCleanup(func() error { return unix.Unmount(target, 0) })
 	return nil
 }
 
@@ -205,7 +218,7 @@ func (b *bed) startCluster(ctx context.Context) (err error) {
 		return err
 	}
 	b.store, err = b.startServer(ctx, "store", storeEndpoint+"/_control/stats", pinCommand(b.storeCores,
-		b.tool, "store", "--data-dir", b.getStoreDirectory(), "--listen", formatAddress(outerHost, storePort), "--allow-insecure",
+		b.tool, "store", "--data-dir", b.getObjectDirectory(), "--listen", formatAddress(outerHost, storePort), "--allow-insecure",
 		"--latency", b.storeLatency, "--latency-placement", b.latencyPlacement, "--unknown-rate", fmt.Sprint(b.unknownRate))...)
 	if err != nil {
 		return err
@@ -252,6 +265,14 @@ func (b *bed) waitForLinks(ctx context.Context) error {
 
 // initializeStore uses the measured binary, which may not know a later release's formats.
 func (b *bed) initializeStore(ctx context.Context) error {
+	store, err := devcluster.OpenStore(ctx, storeEndpoint, devcluster.StoreURL, "init")
+	if err != nil {
+		return err
+	}
+	if _, err := cluster.Load(ctx, store); !errors.Is(err, cluster.ErrNotInitialized) {
+		b.isStoreReused = true
+		return err
+	}
 	command := []string{b.executable, "init", "--store", devcluster.StoreURL, "--s3-endpoint", storeEndpoint}
 	if b.featureVersion != 0 {
 		command = append(command, "--feature-version", strconv.Itoa(b.featureVersion))

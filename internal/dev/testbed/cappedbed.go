@@ -107,7 +107,7 @@ func (b *cappedBed) capLinks(ctx context.Context, mbps float64) error {
 func (b *cappedBed) startStore(ctx context.Context) (err error) {
 	b.servers = map[string]*devcluster.Process{}
 	b.store, err = b.startServer(ctx, "store", storeEndpoint+"/_control/stats", "env", fmt.Sprint("GOMAXPROCS=", 2*cmp.Or(b.processorCount, 2)),
-		b.tool, "store", "--data-dir", filepath.Join(b.getStoreDirectory(), "objects"), "--listen", formatAddress(outerHost, storePort), "--allow-insecure")
+		b.tool, "store", "--data-dir", b.getObjectDirectory(), "--listen", formatAddress(outerHost, storePort), "--allow-insecure")
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,10 +21,11 @@ import (
 
 const (
 	// minWarmUp lets the probe start before the measurement.
-	minWarmUp      = 3 * time.Second
-	probeWarmUp    = time.Second
-	heapWarmUpTime = 10 * time.Second
-	preloadTimeout = 6 * time.Hour
+	minWarmUp                 = 3 * time.Second
+	probeWarmUp               = time.Second
+	heapWarmUpTime            = 10 * time.Second
+	defaultPreloadConcurrency = 128
+	preloadTimeout            = 6 * time.Hour
 	// drainTimeout bounds the generator's wait for its last responses, and the member's for its backlog.
 	drainTimeout = 5 * time.Minute
 )
@@ -56,7 +58,7 @@ func (b *bed) preloadData(ctx context.Context) error {
 		b.formatDataFlags(),
 		{"--prefix", probe.Prefix, "--keys", strconv.Itoa(probe.KeyCount), "--value-size", strconv.Itoa(probe.ValueSize)},
 	} {
-		preload, err := b.startBench("preload", b.generatorCores, append([]string{"preload", "--preload-concurrency", "128"}, flags...)...)
+		preload, err := b.startBench("preload", b.generatorCores, append([]string{"preload", "--preload-concurrency", strconv.Itoa(cmp.Or(b.preloadConcurrency, defaultPreloadConcurrency))}, flags...)...)
 		if err == nil {
 			err = b.waitForExit(ctx, preload.name, preload.process, preloadTimeout)
 		}

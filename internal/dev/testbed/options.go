@@ -25,11 +25,14 @@ import (
 // memberCount is the size of the reference cluster: the measured member and the log-only ones.
 const memberCount = 7
 
+const storeDirectoryUsage = "`directory` that keeps the store's objects, so that a later run restores them instead of a preload (default: a new tmpfs)"
+
 // options holds the flags, which parseOptions describes.
 type options struct {
 	members                          []string
 	tool, directory, outputDirectory string
-	roundCount                       int
+	storeDirectory                   string
+	roundCount, preloadConcurrency   int
 	scales                           []float64
 	duration, warmUp, profileTime    time.Duration
 	heapWarmUpScale                  float64
@@ -78,6 +81,7 @@ func parseOptions(arguments []string) (options, error) {
 	flags.Float64Var(&o.unknownRate, "store-unknown-rate", 0.001, "probability that a PUT has an unknown outcome")
 	flags.IntVar(&o.putBudget, "put-budget", log.DefaultPutBudget, "--put-budget of all members")
 	flags.Var(&dataSize, "data-size", "total size of the values")
+	flags.IntVar(&o.preloadConcurrency, "preload-concurrency", defaultPreloadConcurrency, "transactions in flight during the preload")
 	flags.IntVar(&o.load.ValueSize, "value-size", o.load.ValueSize, "mean value size in bytes")
 	flags.Float64Var(&o.load.Skew, "skew", o.load.Skew, "Zipf exponent of key popularity; 0 is uniform")
 	flags.BoolVar(&o.usesTLS, "tls", false, "use TLS between the clients and the member")
@@ -98,6 +102,7 @@ func parseOptions(arguments []string) (options, error) {
 	flags.Var(&o.logOnlyCores, "log-only-cores", "cores that the log-only members share")
 	flags.Var(&o.generatorCores, "generator-cores", "cores of the generator")
 	flags.StringVar(&o.directory, "dir", os.TempDir(), "`directory` on the disk that holds the member's data")
+	flags.StringVar(&o.storeDirectory, "store-dir", "", storeDirectoryUsage)
 	flags.StringVar(&o.outputDirectory, "output-dir", "", "`directory` in which to keep logs, reports, metrics and results.json")
 	flags.DurationVar(&o.profileTime, "profile", 0, "profile the member's CPU for this long after each measurement, under the same load; needs --output-dir")
 	if err := flags.Parse(arguments); err != nil {

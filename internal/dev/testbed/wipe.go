@@ -49,6 +49,7 @@ func runWipeCommand(ctx context.Context, arguments []string) error {
 	flags.StringVar(&b.initFlags, "init-flags", "", "further `flags` of tailrace init, separated by spaces")
 	flags.StringVar(&b.memberFlags, "member-flags", "", "further `flags` of tailrace serve")
 	flags.StringVar(&b.loadFlags, "load-flags", "", "further `flags` of tailrace bench")
+	flags.StringVar(&b.storeDirectory, "store-dir", "", storeDirectoryUsage)
 	flags.StringVar(&b.outputDirectory, "output-dir", "", "`directory` in which to keep logs and the generator's report")
 	if err := flags.Parse(arguments); err != nil {
 		return err
@@ -62,8 +63,8 @@ func runWipeCommand(ctx context.Context, arguments []string) error {
 		b.executable, b.directory = b.tool, filepath.Join(directory, "bed")
 		defer func() { err = errors.Join(err, b.runCleanups()) }()
 		for _, step := range []func(context.Context) error{
-			b.createDirectories, b.createCappedNetwork, b.startStore, b.initializeStore, b.startMembers, b.preloadData, b.waitForCheckpoints,
-			func(ctx context.Context) error { return b.capLinks(ctx, linkMbps) },
+			b.createDirectories, b.createCappedNetwork, b.startStore, b.initializeStore,
+			func(ctx context.Context) error { return b.startLoadedMembers(ctx, linkMbps) },
 			func(ctx context.Context) error { return b.measureWipe(ctx, scale) },
 		} {
 			if err := step(ctx); err != nil {
@@ -72,6 +73,21 @@ func runWipeCommand(ctx context.Context, arguments []string) error {
 		}
 		return nil
 	})
+}
+
+// startLoadedMembers does not wait for the downloads from a reused store, so the members' copies need not fit in memory.
+func (b *cappedBed) startLoadedMembers(ctx context.Context, linkMbps float64) error {
+	capLinks := func(ctx context.Context) error { return b.capLinks(ctx, linkMbps) }
+	steps := []func(context.Context) error{b.startMembers, b.preloadData, b.waitForCheckpoints, capLinks}
+	if b.isStoreReused {
+		steps = []func(context.Context) error{capLinks, b.startMembers}
+	}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // readMemberLogs omits a log that cannot be read.
