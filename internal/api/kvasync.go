@@ -109,6 +109,7 @@ func (r *asyncRead) run() error {
 	case !r.allowsStale:
 		pending, err := r.server.backend.StartBarrier()
 		if err == nil {
+			r.prefetchValues()
 			r.resumeAfter(pending, r)
 		}
 		return err

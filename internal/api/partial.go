@@ -7,14 +7,27 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 const partialPollInterval = 100 * time.Millisecond
 
 var errPartialState = status.Error(codes.Unavailable, "tailrace: this call needs all data, and the member is still downloading it; `tailrace status` shows the time left")
+
+// prefetchValues overlaps the ranged GETs of a default read with its barrier.
+func (r *asyncRead) prefetchValues() {
+	store, request := r.server.state.Store(), r.rangeRequest
+	if request == nil || !store.IsPartial() || r.isSingleKey() && !store.MayFetchValue(request.Key, request.Revision) {
+		return
+	}
+	if _, err := r.server.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated); err == nil {
+		go r.server.state.PrefetchRange(proto.CloneOf(request)) // The call may end first.
+	}
+}
 
 // waitForWholeState precedes a read of all values, which would use up the cluster's ranged GETs.
 // It fails just before the deadline of ctx, so that the client learns the cause.

@@ -20,27 +20,36 @@ func (m *Machine) PrefetchValues(commands []command.Command, needsResults bool) 
 	defer view.Close()
 	for index := range commands {
 		c := &commands[index]
-		p := valuePrefetcher{view: view, needsResponse: needsResults || c.RequestID != ""}
+		p := valuePrefetcher{view: view, priority: mvcc.FetchAhead, needsResponse: needsResults || c.RequestID != ""}
 		p.prefetchPut(c.Put)
 		p.prefetchDeleteRange(c.DeleteRange)
 		p.prefetchTxn(c.Txn)
 	}
 }
 
+// PrefetchRange starts to fetch the values that a partial database needs to answer a client's request. It does not wait for them.
+func (m *Machine) PrefetchRange(request *pb.RangeRequest) {
+	if view, err := m.store.NewView(); err == nil {
+		defer view.Close()
+		valuePrefetcher{view: view, priority: mvcc.FetchForClient, needsResponse: true}.prefetchRange(request)
+	}
+}
+
 type valuePrefetcher struct {
+	priority      mvcc.FetchPriority
 	view          *mvcc.View
 	needsResponse bool
 }
 
 func (p valuePrefetcher) prefetchPut(request *pb.PutRequest) {
 	if request.GetIgnoreValue() || p.needsResponse && request.GetPrevKv() {
-		p.view.PrefetchValues(mvcc.Query{Key: request.Key}, 0)
+		p.view.PrefetchValues(mvcc.Query{Key: request.Key}, 0, p.priority)
 	}
 }
 
 func (p valuePrefetcher) prefetchDeleteRange(request *pb.DeleteRangeRequest) {
 	if p.needsResponse && request.GetPrevKv() {
-		p.view.PrefetchValues(mvcc.Query{Key: request.Key, End: request.RangeEnd}, 0)
+		p.view.PrefetchValues(mvcc.Query{Key: request.Key, End: request.RangeEnd}, 0, p.priority)
 	}
 }
 
@@ -52,7 +61,7 @@ func (p valuePrefetcher) prefetchRange(request *pb.RangeRequest) {
 	if !command.IsKeyOrdered(request) || command.HasRevisionFilter(request) {
 		limit = 0 // Any key may be among the first.
 	}
-	p.view.PrefetchValues(newStoreQuery(request), limit)
+	p.view.PrefetchValues(newStoreQuery(request), limit, p.priority)
 }
 
 // prefetchTxn skips the branch that the present state rules out. If that changes before apply, the
@@ -64,7 +73,7 @@ func (p valuePrefetcher) prefetchTxn(request *pb.TxnRequest) {
 	maySucceed, mayFail := true, false
 	for _, compare := range request.Compare {
 		if needsValue(compare) {
-			p.view.PrefetchValues(mvcc.Query{Key: compare.Key, End: compare.RangeEnd}, 0)
+			p.view.PrefetchValues(mvcc.Query{Key: compare.Key, End: compare.RangeEnd}, 0, p.priority)
 		}
 		if needsValue(compare) || len(compare.RangeEnd) != 0 || !p.needsResponse {
 			mayFail = true

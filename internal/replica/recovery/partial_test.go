@@ -155,6 +155,18 @@ func TestPartialStateFetchesTheValuesOfARangeTogether(t *testing.T) {
 	})
 }
 
+func TestPrefetchedRangeNeedsNoFurtherRequest(t *testing.T) {
+	runPartialFixture(t, func(f *partialFixture) {
+		f.partial.replica.State().PrefetchRange(&pb.RangeRequest{Key: []byte("large-"), RangeEnd: []byte("large.")})
+		f.sleepFor(maxParallelFetchTime)
+		require.GreaterOrEqual(f.t, f.partial.replica.GetDownloadProgress().RangeCount, int64(largeValueCount-1))
+		startTime := f.Now()
+		f.requireLargeValues()
+		require.Equal(f.t, startTime, f.Now())
+		f.finishDownload(1)
+	})
+}
+
 func TestPartialStateFetchesTheValuesOfATransactionTogether(t *testing.T) {
 	runPartialFixture(t, func(f *partialFixture) {
 		startTime, startCount := f.Now(), f.partial.replica.GetDownloadProgress().RangeCount

@@ -86,8 +86,8 @@ func findBlobReader(source rowSource) *blobReader {
 	return nil
 }
 
-// PrefetchValues starts the fetches that the writer will need to read the first limit keys of query, or all if limit is 0.
-func (v *View) PrefetchValues(query Query, limit int64) {
+// PrefetchValues starts the fetches that a read of the first limit keys of query will need, or of all if limit is 0.
+func (v *View) PrefetchValues(query Query, limit int64, priority FetchPriority) {
 	revision, err := v.resolveRevision(query.Revision)
 	if err != nil {
 		return
@@ -97,7 +97,7 @@ func (v *View) PrefetchValues(query Query, limit int64) {
 	}
 	// The failure is reported through Err.
 	_ = v.store.fail(v.scanVersions(query.Key, query.End, revision, true, func(_ []byte, found version) (bool, error) {
-		v.store.blobs.startFetch(found.location, FetchAhead)
+		v.store.blobs.startFetch(found.location, priority)
 		limit--
 		return limit > 0, nil
 	}))
