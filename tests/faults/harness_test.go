@@ -95,6 +95,11 @@ func startRecordedClusterAs(t *testing.T, user string, options testcluster.Optio
 		proxy = cluster.StartProxy(cluster.Endpoints())
 		config.ProxyEndpoint = proxy.Endpoint()
 	}
+	return newFixture(ctx, t, cluster, proxy, config)
+}
+
+// newFixture starts to record on cluster. proxy may be nil.
+func newFixture(ctx context.Context, t *testing.T, cluster *testcluster.Cluster, proxy *testcluster.Proxy, config Config) *fixture {
 	recorder, err := StartRecorder(ctx, config)
 	require.NoError(t, err)
 	t.Cleanup(recorder.Close)
@@ -116,7 +121,7 @@ func (f *fixture) runFault(fault fault) { f.runFaultOnMembers(fault, rand.Perm(l
 // runFaultOnMembers is runFault with a permutation of the members' indexes, whose first is the target.
 func (f *fixture) runFaultOnMembers(fault fault, permutation []int) {
 	start := f.recorder.getTime()
-	f.t.Logf("%v: %s", start.Round(time.Millisecond), fault.name)
+	f.t.Logf("%v: %s (target %s)", start.Round(time.Millisecond), fault.name, f.Members[permutation[0]].Name)
 	members := make([]*testcluster.Member, len(f.Members))
 	for index, shuffledIndex := range permutation {
 		members[index] = f.Members[shuffledIndex]

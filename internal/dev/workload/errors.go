@@ -10,12 +10,14 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// Kinds of error that do not come from a gRPC status.
+// ErrorLeaseExpired is the kind of error for a lease that expired while its client tried to renew it.
+const ErrorLeaseExpired = "lease expired without a timely renewal"
+
+// Other kinds of error that do not come from a gRPC status.
 const (
 	errorTimeout        = "timeout"
 	errorConnectionLost = "connection lost"
 	errorDropped        = "not sent: max-in-flight reached"
-	errorLeaseExpired   = "lease expired without a timely renewal"
 	errorWatchCanceled  = "watch canceled"
 	errorWatchCompacted = "watch compacted"
 	errorWatchBehind    = "watch stream behind at the end"

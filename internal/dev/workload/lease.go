@@ -94,7 +94,7 @@ func (c *client) streamRenewals(ctx context.Context, session *session) {
 			c.run.checker.reportViolation(violationLeaseLost, "lease %x is missing within the TTL of an acknowledged renewal", response.ID)
 		}
 		l.validUntil.Store(0)
-		recorder.recordError(errorLeaseExpired)
+		recorder.recordError(ErrorLeaseExpired)
 		if err := c.grantLease(ctx, l); err != nil {
 			recorder.recordError(classifyError(err))
 		}

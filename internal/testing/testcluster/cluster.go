@@ -61,6 +61,8 @@ type Options struct {
 	UsePreviousRelease bool
 	// Release, if set, is UsePreviousRelease for that release.
 	Release string
+	// ReleaseExecutable, if set, is UsePreviousRelease with that binary, which needs no git history.
+	ReleaseExecutable string
 }
 
 func (o Options) formatStoreURL() string {
@@ -91,7 +93,9 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	executable := testtool.BuildTailrace(t)
-	if options.UsePreviousRelease = options.UsePreviousRelease || options.Release != ""; options.UsePreviousRelease {
+	if options.ReleaseExecutable != "" {
+		options.UsePreviousRelease, executable = true, options.ReleaseExecutable
+	} else if options.UsePreviousRelease = options.UsePreviousRelease || options.Release != ""; options.UsePreviousRelease {
 		executable = testtool.BuildRelease(t, cmp.Or(options.Release, testtool.PreviousRelease))
 	}
 	store := options.InitializedStore
