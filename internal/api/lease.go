@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -30,6 +31,9 @@ func (s *Server) startRenewalQueue() {
 
 func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	if err := command.ValidateLeaseGrant(request); err != nil {
+		return nil, err
+	}
+	if err := s.waitForAdmission(ctx, admission.Demand{admission.Grants: admission.GrantCost}); err != nil {
 		return nil, err
 	}
 	start := time.Now()

@@ -36,6 +36,8 @@ const (
 	maxRenewalDelay     = 2 * time.Second
 	// firstResponseTimeout is how long clientv3 waits for the first renewal of a lease, whatever its TTL.
 	firstResponseTimeout = 5 * time.Second
+	// repeatInterval is the time after which clientv3 repeats an unanswered request.
+	repeatInterval = 500 * time.Millisecond
 )
 
 var errBypassed = status.Error(codes.Unavailable, "tailrace: this member cannot write to the store, but another member can")
@@ -280,6 +282,14 @@ func (q *renewalQueue) refillWindow(writeStall time.Duration) {
 	defer q.mutex.Unlock()
 	q.writeStall = writeStall
 	q.proposeReady()
+}
+
+// hasBacklog reports a full window of renewals that take so long that their clients repeat them. Each further lease would
+// add to that load, and its first renewal could miss firstResponseTimeout (journal/renewal-bursts.md).
+func (q *renewalQueue) hasBacklog() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.proposedCount >= renewalWindow && max(q.latency, q.writeStall) >= repeatInterval
 }
 
 // resume implements continuation.

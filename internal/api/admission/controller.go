@@ -15,6 +15,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"math"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -26,6 +27,13 @@ import (
 
 // dispatchInterval is how often the gates are tried while any call waits.
 const dispatchInterval = time.Millisecond
+
+const (
+	// GrantCost is the cost of one lease at the gate Grants.
+	GrantCost = int64(operationBytes)
+	// backlogGrantRate, in leases per second, keeps a backlog from stopping the clients that need few leases.
+	backlogGrantRate = 50
+)
 
 // ErrOverloaded refuses a call, which has had no effect.
 var ErrOverloaded = errors.New("the demand exceeds the client's share of this member")
@@ -41,6 +49,8 @@ const (
 	Handshakes Resource = iota
 	// WatchCreations does the same for new watches.
 	WatchCreations
+	// Grants paces new leases while the renewals of the present ones have a backlog.
+	Grants
 	// HeavyReads is what heavy callers may use of the processors and the link. Its unit is that of GetCost.
 	HeavyReads
 	// HeavyWrites is what they may use of the cluster's log and apply. Its unit is that of GetWriteCost.
@@ -63,7 +73,7 @@ const (
 
 func (r Resource) String() string {
 	return [resourceCount]string{
-		"handshakes", "watch_creations", "heavy_reads", "heavy_writes", "serving", "apply", "log_space", "scans", "store_slots", "local_slots",
+		"handshakes", "watch_creations", "grants", "heavy_reads", "heavy_writes", "serving", "apply", "log_space", "scans", "store_slots", "local_slots",
 	}[r]
 }
 
@@ -191,6 +201,15 @@ func (c *Controller) Classify(caller Caller, demand *Demand) {
 		demand[HeavyWrites] = min(demand[HeavyWrites], maxWriteCost)
 		c.cluster.addClient(caller.Client)
 	}
+}
+
+// SetRenewalBacklog limits the gate Grants to backlogGrantRate while hasBacklog is true.
+func (c *Controller) SetRenewalBacklog(hasBacklog bool) {
+	rate := math.Inf(1)
+	if hasBacklog {
+		rate = backlogGrantRate * float64(GrantCost)
+	}
+	c.gates[Grants].setRate(time.Now(), rate)
 }
 
 // RecordCommit takes the time from the proposal of one of this member's batches until its calls were answered.
