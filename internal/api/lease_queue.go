@@ -60,6 +60,8 @@ type renewal struct {
 	sequence               uint64
 	hedgeCount, hedgeIndex int
 	nextHedgeAt            time.Time
+	// urgentCount is that of its stream at the arrival of a repeat.
+	urgentCount int
 	// requestCount is the number of its entries in keepAliveCall.pending. Only that call uses it.
 	requestCount int
 
@@ -85,6 +87,9 @@ type renewalStream struct {
 	newest map[int64]*renewal
 	// minDeadline is at or before each of their deadlines.
 	minDeadline time.Time
+	// urgentCount counts the requests with at most maxUrgentDelay, without repeats. The last arrived at urgentAt.
+	urgentCount int
+	urgentAt    time.Time
 	// ready holds the renewals that wait only for the window. The most urgent
 	// has waited since readyAt, and may do so for allowedDelay.
 	ready         []*renewal
@@ -199,7 +204,7 @@ func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewa
 	}
 	if previous != nil {
 		// The lease has an open renewal, which resume leaves open for this one.
-		s.newest[id] = &renewal{stream: s, id: id, identity: identity, allowedDelay: previous.allowedDelay, requestedAt: previous.requestedAt, deadline: previous.deadline}
+		s.newest[id] = &renewal{stream: s, id: id, identity: identity, allowedDelay: previous.allowedDelay, requestedAt: previous.requestedAt, deadline: previous.deadline, urgentCount: s.urgentCount}
 		return s.newest[id]
 	}
 	now, timeout := time.Now(), computeResponseTimeout(q.server.backend.Leases().BeginRenewal(id))
@@ -207,7 +212,9 @@ func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewa
 	if s.newest == nil {
 		s.newest, s.minDeadline, q.busyStreams[s] = map[int64]*renewal{}, next.deadline, struct{}{}
 	}
-	s.newest[id] = next
+	if s.newest[id] = next; next.allowedDelay <= maxUrgentDelay {
+		s.urgentCount, s.urgentAt = s.urgentCount+1, now
+	}
 	s.lowerMinDeadline(next)
 	q.markReady(next, now)
 	q.proposeReady()
@@ -338,6 +345,9 @@ func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResp
 		now, ttl := time.Now(), time.Duration(r.getTTL())*time.Second
 		next.allowedDelay, next.deadline = limitAllowedDelay(ttl), now.Add(ttl)
 		s.lowerMinDeadline(next)
+		if next.urgentCount != s.urgentCount { // Responses are in order, so an urgent request waits for this one.
+			next.allowedDelay, now = min(next.allowedDelay, maxUrgentDelay), s.urgentAt
+		}
 		q.markReady(next, now)
 	case next != r:
 		q.markReady(next, r.proposedAt)
