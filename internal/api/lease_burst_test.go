@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/heap"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
 	wire "github.com/nilvane/tailrace/internal/base/codec"
+	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -136,6 +139,68 @@ func TestRepeatOfAnAnsweredRenewalFollowsTheWaitingStreams(t *testing.T) {
 		require.Len(t, queue.waiting, 2)
 		require.Same(t, waiting, queue.waiting[0])
 	})
+}
+
+func TestRepeatHasTheUrgencyOfTheRequestsBehindIt(t *testing.T) {
+	f := startFixture(t)
+	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(1, 1000))))
+	// This queue proposes nothing, because its window is full.
+	queue := &renewalQueue{server: f.server, proposedCount: 2 * renewalWindow << maxWindowDoublings, busyStreams: map[*renewalStream]struct{}{}}
+	for isUrgentBehind, expectedDelay := range map[bool]time.Duration{false: maxRenewalDelay, true: maxUrgentDelay} {
+		stream := queue.openStream(func(error) {})
+		first := stream.requestRenewal(1, auth.Identity{})
+		first.proposedAt = time.Now()
+		stream.requestRenewal(1, auth.Identity{})
+		if isUrgentBehind {
+			stream.requestRenewal(2, auth.Identity{})
+		}
+		heap.Remove(&queue.waiting, stream.heapIndex)
+		stream.ready = nil
+		queue.finishRenewal(first, &pb.LeaseKeepAliveResponse{TTL: 1000}, nil)
+		require.Equal(t, expectedDelay, stream.allowedDelay)
+	}
+}
+
+// fillStream returns once maxPendingRenewals wait at the closed gate of the backend.
+func (f *fixture) fillStream(t *testing.T, stream pb.Lease_LeaseKeepAliveClient) {
+	const firstMissingID = 1000
+	for index := range int64(maxPendingRenewals) {
+		require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: firstMissingID + index}))
+	}
+	f.backend.waitUntilBlocked(t, maxPendingRenewals)
+}
+
+func TestGrantsArePacedOnlyDuringABacklogOfRenewals(t *testing.T) {
+	f := startFixture(t)
+	queue, leases := f.server.renewals, pb.NewLeaseClient(f.dial())
+	setLatency := func(latency time.Duration) {
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		queue.latency = latency
+	}
+	isPaced := func() bool { return !f.server.admission.TryAdmit(&admission.Demand{admission.Grants: 1 << 40}) }
+	setLatency(repeatInterval)
+	require.False(t, queue.hasBacklog(), "a slow store alone")
+	setLatency(repeatInterval - 1)
+	openGate, stream := f.backend.closeGate(t), testassert.RequireOK(leases.LeaseKeepAlive(t.Context()))(t)
+	f.fillStream(t, stream)
+	require.False(t, queue.hasBacklog(), "a full window alone")
+	setLatency(repeatInterval)
+	waitUntil(t, isPaced)
+
+	getPassedCost := func() int64 { return f.server.admission.GetStatistics()[admission.Grants].PassedCost }
+	initialCost := getPassedCost()
+	var results []<-chan error
+	for range 20 {
+		results = append(results, runAsync(func() error { return getError(leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 600})) }))
+	}
+	f.backend.waitUntilBlocked(t, int64(maxPendingRenewals+len(results)))
+	require.Equal(t, int64(len(results))*admission.GrantCost, getPassedCost()-initialCost)
+	openGate()
+	for _, result := range results {
+		require.NoError(t, <-result)
+	}
+	waitUntil(t, func() bool { return !isPaced() })
 }
 
 func TestRepeatsBeyondTheLimitOfRenewalsShareOneCommand(t *testing.T) {

@@ -21,6 +21,9 @@ const (
 	maxPendingRequests = 8 * maxPendingRenewals
 )
 
+// maxUnreadTime is how long a stream may stay at those limits before its leases get a failover period.
+const maxUnreadTime = 500 * time.Millisecond
+
 // receivedRequestCount is the number of requests that pass to the handler with one goroutine switch.
 const receivedRequestCount = 32
 
@@ -50,6 +53,8 @@ type keepAliveCall struct {
 	pending []keepAliveRequest
 	// renewalCount is the number of distinct renewals in pending.
 	renewalCount int
+	// unreadTicker runs from when the stream reaches a limit until all its received requests are read. It is nil otherwise.
+	unreadTicker *time.Ticker
 	// denial ends the stream once all other pending requests are answered. Their
 	// client would otherwise abandon them, because it repeats the denied one on each stream.
 	denial error
@@ -79,6 +84,8 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (
 			admitted = nil
 		}
 		select {
+		case <-call.trackUnreadRequests(len(ids)):
+			s.backend.Leases().ObserveUnreadRenewals(call.stream.origin)
 		case id, isOpen := <-admitted:
 			if !isOpen {
 				ids = nil
@@ -100,6 +107,18 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (
 
 func (c *keepAliveCall) acceptsRequests() bool {
 	return c.renewalCount < maxPendingRenewals && len(c.pending) < maxPendingRequests && c.denial == nil
+}
+
+// trackUnreadRequests returns a channel that ticks while the limits delay requests, or nil.
+func (c *keepAliveCall) trackUnreadRequests(waitingCount int) <-chan time.Time {
+	switch isAccepting := c.acceptsRequests(); {
+	case isAccepting && (waitingCount == 0 || c.unreadTicker == nil):
+		c.unreadTicker = nil // The garbage collector stops it.
+		return nil
+	case c.unreadTicker == nil:
+		c.unreadTicker = time.NewTicker(maxUnreadTime)
+	}
+	return c.unreadTicker.C
 }
 
 // addRequests adds the request for id, and those that already wait in ids.

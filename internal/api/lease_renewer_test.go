@@ -86,6 +86,12 @@ func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
 			openGate()
 			waitUntil(t, first.isDone.Load)
 		}, false},
+		"a renewal is unread": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
+			f.backend.closeGate(t)
+			f.fillStream(t, stream)
+			require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: shortLeaseID}))
+			time.Sleep(5 * maxUnreadTime)
+		}, false},
 		"a renewal is unanswered": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
 			f.backend.closeGate(t)
 			require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: shortLeaseID}))

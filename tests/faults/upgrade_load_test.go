@@ -140,7 +140,7 @@ func (f *fixture) checkLoad(report workload.Report) {
 		figures := summary.Classes[class]
 		f.t.Logf("%s: %.0f a second, p50 %.0f ms, p99 %.0f ms, longest gap %d ms, errors %v", class, figures.Rate, figures.P50, figures.P99, figures.LongestGap, figures.ErrorCounts)
 	}
-	f.t.Logf("hashes: %s; the generator's lag has a p99 of %.0f ms", summary.HashCheck, summary.SchedulingLagP99)
+	f.t.Logf("the generator's lag has a p99 of %.0f ms", summary.SchedulingLagP99)
 	assert.Empty(f.t, summary.Violations.Counts, summary.Violations.Examples)
 
 	var expiries []string

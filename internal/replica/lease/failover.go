@@ -41,7 +41,11 @@ const (
 )
 
 // Stream stands for a keep-alive stream of this member.
-type Stream struct{ isEvicted atomic.Bool }
+type Stream struct {
+	isEvicted atomic.Bool
+	// unreadThrough is the applied position at which it last had unread requests. The Expirer's mutex guards it.
+	unreadThrough uint64
+}
 
 // Evict records that the member, and not the client, has ended the stream.
 func (s *Stream) Evict() { s.isEvicted.Store(true) }
@@ -94,12 +98,22 @@ func (e *Expirer) ObserveRefusedRenewals() {
 	e.timers.failover.refusedThrough = e.timers.position
 }
 
+// ObserveUnreadRenewals is ObserveRefusedRenewals for the leases that the unread requests
+// of stream may name: those that it has renewed, and those that no stream has.
+func (e *Expirer) ObserveUnreadRenewals(stream *Stream) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	stream.unreadThrough, e.timers.failover.unreadThrough = e.timers.position, e.timers.position
+}
+
 // failoverRules decides by how much a lease outlasts its TTL. Within one class, a
 // later end of the TTL never gives an earlier result, so the timers stay in order.
 type failoverRules struct {
 	periods Periods
 	// refusedThrough is the applied position at which this member last refused renewals.
 	refusedThrough uint64
+	// unreadThrough is the largest of any Stream.
+	unreadThrough uint64
 	// presentAt is the last scheduler time at which this member ran and accepted renewals.
 	presentAt time.Duration
 	// reconnectedAt is the serving time by which the clients' reconnect backoffs to this member have ended.
@@ -109,9 +123,15 @@ type failoverRules struct {
 	nextLagCheckAt time.Duration
 }
 
-// needsFailover reports whether the client of an own renewal may have left this member.
+// needsFailover reports whether the client of an own renewal may still wait for this member, or may have left it.
 func (r *failoverRules) needsFailover(t *timer) bool {
-	return t.hasOpenRenewal || t.RenewedPosition <= r.refusedThrough || t.stream != nil && t.stream.isEvicted.Load()
+	if t.hasOpenRenewal || t.RenewedPosition <= r.refusedThrough {
+		return true
+	}
+	if t.stream == nil {
+		return t.RenewedPosition <= r.unreadThrough
+	}
+	return t.stream.isEvicted.Load() || t.RenewedPosition <= t.stream.unreadThrough
 }
 
 // observePresence reports whether an absence has ended: the time before the start, a pause, an isolation or a time out of service.

@@ -80,6 +80,8 @@ func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
 		"answered renewal":       {func(*member, *Stream) {}, 0},
 		"other stream evicted":   {func(m *member, _ *Stream) { other := new(Stream); m.ConfirmRenewal(2, other); other.Evict() }, 0},
 		"answer on a new stream": {func(m *member, s *Stream) { s.Evict(); m.ConfirmRenewal(1, new(Stream)) }, 0},
+		"other stream unread":    {func(m *member, _ *Stream) { m.ObserveUnreadRenewals(new(Stream)) }, 0},
+		"unread stream":          {func(m *member, s *Stream) { m.ObserveUnreadRenewals(s) }, DefaultFailoverPeriod},
 		"unanswered renewal":     {func(m *member, _ *Stream) { m.BeginRenewal(1) }, DefaultFailoverPeriod},
 		"evicted stream":         {func(_ *member, s *Stream) { s.Evict() }, DefaultFailoverPeriod},
 		"refused stream":         {func(m *member, _ *Stream) { m.ObserveRefusedRenewals() }, DefaultFailoverPeriod},
@@ -98,6 +100,14 @@ func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUnreadStreamMayHoldTheFirstRenewal(t *testing.T) {
+	runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {
+		c.sleep(time.Second)
+		renewer.ObserveUnreadRenewals(new(Stream))
+		c.requireExpiryAfter(shortTTL - time.Second + DefaultFailoverPeriod)
+	})
 }
 
 // A forwarded renewal is never confirmed, nor is one that commits after its client has given up.
