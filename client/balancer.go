@@ -315,7 +315,7 @@ type selection struct {
 	preferred *memberHealth
 	// allowsTrial is set for a call whose latency is measured, and which can be hedged.
 	allowsTrial bool
-	// needsDescription excludes the members that have not answered a probe, such as those of release 0.1.
+	// needsDescription excludes the servers that have not yet shown, in answer to a probe, that they are a member or a proxy.
 	needsDescription bool
 	isLockAttempt    bool
 	// isPacked is set for a stream that may be silent for long, so that its member needs probes.

@@ -271,7 +271,7 @@ func (m *monitor) needsIdentification() bool {
 	return !m.isIdentified && !m.isDraining()
 }
 
-// readClusterID uses the one default read that needs no credentials. Members of release 0.1 serve it too.
+// readClusterID uses the one default read that needs no credentials. It is for a proxy, which has no probe.
 func (m readyMember) readClusterID(ctx context.Context) (*pb.ResponseHeader, error) {
 	ctx, cancel := context.WithTimeout(setMetadata(ctx, ignoreTokenKey, "true"), exclusionPeriod)
 	defer cancel()

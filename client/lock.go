@@ -82,7 +82,6 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 			return err
 		}
 		if member != nil {
-			// A member of release 0.1 ignores the ID, so nothing could keep its put from applying after Unlock.
 			// A proxy without the confirmation may have made attempts whose IDs are unknown here.
 			if !member.isDescribed() && !isConfirmed {
 				return err

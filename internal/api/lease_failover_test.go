@@ -135,7 +135,7 @@ func TestRenewalsWaitForAFullIntake(t *testing.T) {
 
 func TestLaggingMemberWithUnansweredHedgesHasNoLeaderForRenewals(t *testing.T) {
 	lagging, peer, _ := startLaggingPair(t)
-	// A lagging peer ignores hedges, like one of release 0.2.
+	// A lagging peer serves no hedge.
 	peer.lag.Store(int64(time.Second))
 	// The member of the fixture hears no peer, so only this latency keeps it from counting as partitioned.
 	queue := lagging.server.renewals

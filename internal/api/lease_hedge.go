@@ -125,8 +125,8 @@ func (q *renewalQueue) sendHedges() {
 	}
 }
 
-// detectUnansweredHedges looks for a renewal that has outlasted a round of hedges in which no peer answered any, as
-// peers of release 0.2 never do. The timeout of that renewal ends the condition, so that new streams try the peers again.
+// detectUnansweredHedges looks for a renewal that has outlasted a round of hedges in which no peer
+// answered any. The timeout of that renewal ends the condition, so that new streams try the peers again.
 func (q *renewalQueue) detectUnansweredHedges() {
 	peerIDs := q.server.peers.ListPeerIDs()
 	q.mutex.Lock()

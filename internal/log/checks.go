@@ -14,9 +14,6 @@ import (
 // This file joins the protocol to its integrity.Checker: it translates between slots, peers
 // and messages on one side, and positions and times on the other.
 
-// Witness is an object in the bucket that names a committed position.
-type Witness = integrity.Witness
-
 func (p *protocol) newChecker(config Config) *integrity.Checker {
 	return integrity.NewChecker(integrity.Config{
 		Position: config.Position, SegmentSize: config.SegmentSize,

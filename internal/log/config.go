@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -92,7 +93,7 @@ type Config struct {
 
 	// ListWitnesses, if set, reads the objects outside the log that name a
 	// committed position. It retries until ctx ends. See tailCheck for when it is called.
-	ListWitnesses func(ctx context.Context) ([]Witness, error)
+	ListWitnesses func(ctx context.Context) ([]integrity.Witness, error)
 	// OnDamage, if set, is told that an entry which this member has passed is
 	// missing or undecodable in the store. The log continues, and may report the
 	// position again. It does not block.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -45,7 +46,7 @@ type testCluster struct {
 	// confirmsAtOrigin makes those members behave as from feature version 5.
 	confirmsAtOrigin bool
 	// witnesses are the checkpoints and member records in the bucket.
-	witnesses []Witness
+	witnesses []integrity.Witness
 	// isBucketDamaged permits a delivered entry to differ from the stored object.
 	isBucketDamaged bool
 }
@@ -161,7 +162,7 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 			Scheduler: process, Clock: member.store, Pins: member, Transport: endpoint, Logger: slog.New(slog.DiscardHandler),
 			ClusterID: testClusterID, SegmentSize: 1024, MemberID: uint64(index + 1), Zone: fmt.Sprint(index % 3),
 			Tuning: c.tuning, Apply: member.apply, OnCoverage: member.observeCoverage,
-			ListWitnesses: func(context.Context) ([]Witness, error) { return c.witnesses, nil },
+			ListWitnesses: func(context.Context) ([]integrity.Witness, error) { return c.witnesses, nil },
 			OnDamage: func(position uint64, _ *objectstore.ContradictionError) {
 				member.damagedPositions = append(member.damagedPositions, position)
 			},

@@ -65,15 +65,15 @@ func TestStartStopsAtMissingEntry(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		isPlain                                 bool
 		lastPosition, firstRemoved, lastRemoved uint64
-		witnesses                               []Witness
+		witnesses                               []integrity.Witness
 	}{
 		"named by the next entry":       {lastPosition: 100, firstRemoved: 99, lastRemoved: 99},
 		"expired start of the log":      {lastPosition: 3000, firstRemoved: 1, lastRemoved: 2990},
 		"far below the tail":            {lastPosition: 3000, firstRemoved: 1500, lastRemoved: 1500},
 		"plain entry beyond the window": {isPlain: true, lastPosition: 114, firstRemoved: 50, lastRemoved: 50},
-		"plain entries and a record":    {isPlain: true, lastPosition: 100, firstRemoved: 50, lastRemoved: 50, witnesses: []Witness{{Position: 60}}},
-		"newest entries and a record":   {lastPosition: 100, firstRemoved: 90, lastRemoved: 100, witnesses: []Witness{{Position: 90}}},
-		"whole log and a checkpoint":    {lastPosition: 100, firstRemoved: 1, lastRemoved: 100, witnesses: []Witness{{Position: 7, IsProof: true}}},
+		"plain entries and a record":    {isPlain: true, lastPosition: 100, firstRemoved: 50, lastRemoved: 50, witnesses: []integrity.Witness{{Position: 60}}},
+		"newest entries and a record":   {lastPosition: 100, firstRemoved: 90, lastRemoved: 100, witnesses: []integrity.Witness{{Position: 90}}},
+		"whole log and a checkpoint":    {lastPosition: 100, firstRemoved: 1, lastRemoved: 100, witnesses: []integrity.Witness{{Position: 7, IsProof: true}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t, 1)
@@ -99,7 +99,7 @@ func TestStartWaitsForRecordsAtSuspectGapOfPlainEntries(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 1)
 		c.runLoad(ctx, 30*time.Second, 1, 1)
-		c.witnesses = []Witness{{Position: 100}}
+		c.witnesses = []integrity.Witness{{Position: 100}}
 		c.sleep(ctx, 10*time.Second)
 	})
 	c.members[0].requireStoppedAtGap(50)
@@ -267,7 +267,7 @@ func TestWrongRecordDoesNotStopServingMembers(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 2)
 		c.runLoad(ctx, time.Second, 20, 20)
-		c.witnesses = []Witness{{Position: 1 << 40}}
+		c.witnesses = []integrity.Witness{{Position: 1 << 40}}
 		c.members[0].ReportWitness(1 << 40)
 		c.bucket.Outage = simstore.OutageRefuse
 		c.sleep(ctx, 2*integrity.TailTimeout)
@@ -284,11 +284,11 @@ func TestStartContinuesOnceARecordIsContradicted(t *testing.T) {
 	c.storeLog(10)
 	surveyCount := 0
 	c.adjustConfig = func(config *Config) {
-		config.ListWitnesses = func(context.Context) ([]Witness, error) {
+		config.ListWitnesses = func(context.Context) ([]integrity.Witness, error) {
 			if surveyCount++; surveyCount == 1 {
-				return []Witness{{Position: 20}}, nil
+				return []integrity.Witness{{Position: 20}}, nil
 			}
-			return []Witness{{Position: 10}}, nil
+			return []integrity.Witness{{Position: 10}}, nil
 		}
 	}
 	c.run(func(ctx context.Context) {
@@ -304,7 +304,7 @@ func TestRecordStopsCountingOnceTheMemberServes(t *testing.T) {
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 1)
 		c.runLoad(ctx, time.Second, 20, 20)
-		c.witnesses = []Witness{{Position: 1000}}
+		c.witnesses = []integrity.Witness{{Position: 1000}}
 		c.startMembers(ctx, 1)
 		// The new member's first read passes with a token that its peer commits.
 		c.runLoad(ctx, 2*time.Second, 20, 20)
@@ -317,7 +317,7 @@ func TestDelayedHeartbeatDoesNotOverruleARecord(t *testing.T) {
 	c := newTestCluster(t, 12)
 	c.storeLog(10)
 	c.removeEntries(8, 10)
-	c.witnesses = []Witness{{Position: 10}}
+	c.witnesses = []integrity.Witness{{Position: 10}}
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, 2)
 		c.members[0].startRead()

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -40,7 +41,7 @@ func TestSlowMemberThatFetchesNoEntryStopsAtItsDeletion(t *testing.T) {
 				get, other = test.get, test.other
 				c.sleep(ctx, 100*time.Millisecond)
 				writer.writeEntries(ctx, 5)
-				c.witnesses = []Witness{{Position: 6, WrittenAt: writer.store.EstimateTime()}}
+				c.witnesses = []integrity.Witness{{Position: 6, WrittenAt: writer.store.EstimateTime()}}
 				lagging.startRead()
 				c.sleep(ctx, test.entryAge)
 				c.removeEntries(2, test.lastRemovedPosition)

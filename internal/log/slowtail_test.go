@@ -18,7 +18,7 @@ import (
 
 // readWitnessesFromStore gives ListWitnesses the two round trips that it has in a replica.
 func (c *testCluster) readWitnessesFromStore(config *Config) {
-	config.ListWitnesses = func(ctx context.Context) ([]Witness, error) {
+	config.ListWitnesses = func(ctx context.Context) ([]integrity.Witness, error) {
 		store := retry.Store{Scheduler: config.Scheduler, Store: c.members[config.MemberID-1].store, Clock: config.Clock, Logger: config.Logger, Timeout: checkTimeout}
 		_, _ = store.List(ctx, "members/", 0)
 		witnesses := c.witnesses
@@ -140,7 +140,7 @@ func TestPauseOnSlowStoreRequiresSurvey(t *testing.T) {
 		c.sleep(ctx, 20*time.Second)
 		lagging.process.Pause()
 		writer.writeEntries(ctx, 5)
-		c.witnesses = []Witness{{Position: 5, WrittenAt: writer.store.EstimateTime()}}
+		c.witnesses = []integrity.Witness{{Position: 5, WrittenAt: writer.store.EstimateTime()}}
 		c.sleep(ctx, integrity.TailTimeout+100*time.Millisecond)
 		c.removeEntries(1, 5)
 		lagging.process.Resume()

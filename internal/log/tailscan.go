@@ -20,7 +20,7 @@ const checkTimeout = 2 * time.Second
 func (l *Log) scanTail(ctx context.Context, request integrity.ScanRequest) error {
 	result := integrity.ScanResult{ScanRequest: request}
 	var positions []uint64
-	var others []Witness
+	var others []integrity.Witness
 	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
 	group.Go(func() (err error) {
 		if positions, err = l.listPositions(ctx, request.Committed); err != nil {
@@ -102,7 +102,7 @@ func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *i
 			continue // A deleted or damaged object, or one of another cluster, proves nothing.
 		}
 		entry := object.Entry
-		result.Witnesses = append(result.Witnesses, Witness{Position: entry.GetProvenPosition(), Key: logformat.FormatName(entry.Position), IsProof: true})
+		result.Witnesses = append(result.Witnesses, integrity.Witness{Position: entry.GetProvenPosition(), Key: logformat.FormatName(entry.Position), IsProof: true})
 		result.LastPosition = max(result.LastPosition, entry.Position)
 		isPlain := entry.Predecessor.Position == 0
 		if entry.Position > gap && result.Gap == 0 {

@@ -159,7 +159,7 @@ func sendPuts(t *testing.T, conn *grpc.ClientConn) {
 	}
 }
 
-// Members of release 0.1 have no probe.
+// An endpoint that is itself a proxy has no probe.
 var probeVariants = map[string]bool{"with probe": true, "without probe": false}
 
 func TestOtherClusterAtMemberAddressGetsNoCall(t *testing.T) {

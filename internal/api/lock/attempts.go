@@ -41,8 +41,7 @@ type Attempts struct {
 
 // parseAttempts takes the request ID of the call in ctx.
 func parseAttempts(ctx context.Context, requestID string) (Attempts, error) {
-	// A proxy of release 0.2 sends its caller's list and its own as two values.
-	text := strings.Join(transport.GetMetadata(ctx, AttemptsKey), ",")
+	text := strings.Join(transport.GetMetadata(ctx, AttemptsKey), ",") // HTTP treats several values as one list.
 	attempts, repeatable := Attempts{grantID: requestID}, ""
 	if values := transport.GetMetadata(ctx, RepeatableKey); len(values) > 0 {
 		repeatable = values[0]

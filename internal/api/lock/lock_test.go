@@ -145,7 +145,6 @@ func TestLeaderCallNeedsOneReservation(t *testing.T) {
 	require.Equal(t, 1, f.server.reservationCount)
 }
 
-// A proxy of release 0.2 sends its caller's list, and then its own. Its attempts must not share a put.
 func TestLastListOfLockAttemptsNamesThePut(t *testing.T) {
 	first, second := commandtest.FormatUUIDv7(1, 1), commandtest.FormatUUIDv7(1, 2)
 	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(AttemptsKey, first, AttemptsKey, second))

@@ -3,7 +3,6 @@ package lock
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -164,8 +163,8 @@ func (c *Candidacy) newJoin(attempts Attempts) *Candidacy {
 	exists := &pb.Compare{Key: c.key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: c.createRevision}}
 	put := &pb.PutRequest{Key: c.key, IgnoreValue: true, IgnoreLease: true, PrevKv: true}
 	join := *c
-	// An attempt may join several keys in turn. One that ran on a member of release 0.2 has used its own ID.
-	join.creation, join.abandonedIDs = c, slices.Clone(attempts.AbandonedIDs)
+	// An attempt may join several keys in turn, so the ID of each join is derived.
+	join.creation, join.abandonedIDs = c, nil
 	for _, id := range attempts.AbandonedIDs {
 		join.abandonedIDs = append(join.abandonedIDs, DeriveRequestID(id, c.put.RequestID))
 	}
