@@ -25,7 +25,7 @@ func (r *Recorder) startMaintenance() {
 
 // compactHistory spares the revisions that a permanent watch still needs.
 func (r *Recorder) compactHistory(ctx context.Context) {
-	revision := r.highestRevision.Load()
+	revision := max(r.highestRevision.Load(), 1) // Before any response it is 0, for which each member would hash its own newest revision.
 	for _, watch := range r.permanentWatches {
 		revision = min(revision, watch.revision.Load())
 	}
@@ -49,7 +49,7 @@ func (r *Recorder) recordFinalHashes(ctx context.Context) error {
 func (r *Recorder) recordHashes(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, hashTimeout)
 	defer cancel()
-	revision := r.highestRevision.Load()
+	revision := max(r.highestRevision.Load(), 1) // Before any response it is 0, for which each member would hash its own newest revision.
 	failures := make([]error, len(r.members))
 	var calls sync.WaitGroup
 	for index, member := range r.members {
