@@ -79,7 +79,7 @@ func TestNumericFlagsOfToolsWorkOrAreRefusedByName(t *testing.T) {
 				output, err := testcluster.NewCommand(t, time.Minute, slices.Concat(strings.Fields(commandLine), arguments, []string{argument})...).CombinedOutput()
 				if err != nil {
 					assert.EqualError(t, err, "exit status 1", "%s %s: %s", commandLine, argument, output)
-					assert.Regexp(t, flag.Name+"|future revision", string(output), "%s %s", commandLine, argument)
+					assert.Regexp(t, flag.Name+"|future revision|outside the retained log", string(output), "%s %s", commandLine, argument)
 				}
 			}
 		})
