@@ -66,3 +66,16 @@ Of twelve graceful stops during a preload of small values, the slowest took 6.0,
 A following member also no longer rewrites its record in the source. The run at the reference load precedes both changes, and **none had 20 GB**.
 
 With one member and 5 GB, the command copied 6.2 GiB in 20 s with 830 MB of memory. Killed just after the seal, it was repeated in 2.8 s.
+
+### With 20 GB
+
+Seven members with 20 GB do not fit one machine, so three took the whole reference load, with their data on tmpfs and the buckets on a disk:
+`MEMBER_COUNT=3 TARGET_URLS=gs://tailrace/third STORE_DIRECTORY=DIRECTORY TMPDIR=/dev/shm scripts/benchmark-move BINARY 20GB 170`. One run on an idle 32-core machine, with no wrong answer:
+
+| Copied | Seal to activation | No write acknowledged | Slowest write | Members served again after | Last watch resumed |
+|---|---|---|---|---|---|
+| 25 GiB | 1.3 s | 3.4 s | **6.5 s** | 2.0, **13.4** and **13.5** s | 117 s |
+
+One member took all clients meanwhile, and refused 60,000 writes. The first guesses, the self-test and the replay of the key counts, were wrong: a single member with 5 GB reopened in 0.5 s.
+Goroutine dumps of a slow move with 4 GB showed all members in Pebble's `Open`, which waits for compactions. `Close` had cancelled one, and `Open` began it again. Now `Open` cancels them too.
+Pebble's concurrency cannot be set to 0 meanwhile, because it divides by it. A following member also no longer waits for its self-test's deletions, which take a second on GCS. The run above precedes both changes.

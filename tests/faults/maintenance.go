@@ -25,7 +25,7 @@ func (r *Recorder) startMaintenance() {
 
 // compactHistory spares the revisions that a permanent watch still needs.
 func (r *Recorder) compactHistory(ctx context.Context) {
-	revision := max(r.highestRevision.Load(), 1) // Before any response it is 0, for which each member would hash its own newest revision.
+	revision := r.highestRevision.Load()
 	for _, watch := range r.permanentWatches {
 		revision = min(revision, watch.revision.Load())
 	}
