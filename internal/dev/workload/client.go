@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/google/uuid"
@@ -21,6 +22,8 @@ import (
 
 const (
 	retryDelay = 20 * time.Millisecond
+	// deadlineCheckInterval is how often the calls of a disconnected client check their deadlines.
+	deadlineCheckInterval = 100 * time.Millisecond
 	// rebalanceWindow spreads the return of clients to a recovered endpoint.
 	rebalanceWindow = 10 * time.Second
 	requestIDHeader = "tailrace-request-id"
@@ -39,9 +42,9 @@ type client struct {
 	reconnect chan struct{}           // nil unless the client takes part in the mass reconnect
 	isReady   atomic.Bool             // every watch has been created once
 
-	// sessionMutex orders the changes of session. connected is nil unless a call waits for the next one.
-	sessionMutex sync.Mutex
-	connected    chan struct{}
+	// wakeup is nil unless a call waits for the next session.
+	wakeupMutex sync.Mutex
+	wakeup      chan struct{}
 
 	leases        []lease
 	watchGroups   []keyGroup
@@ -84,32 +87,45 @@ func (c *client) connect(ctx context.Context) *session {
 
 // setSession takes nil for a disconnection.
 func (c *client) setSession(next *session) {
-	c.sessionMutex.Lock()
-	defer c.sessionMutex.Unlock()
-	if c.session.Store(next); next != nil && c.connected != nil {
-		close(c.connected)
-		c.connected = nil
+	if c.session.Store(next); next != nil {
+		c.wakeWaitingCalls()
 	}
 }
 
-// waitForNextSession returns once the client has a session other than previous, or after retryDelay. It reports false if ctx is done first.
-func (c *client) waitForNextSession(ctx context.Context, previous *session) bool {
-	c.sessionMutex.Lock()
-	if current := c.session.Load(); current != nil && current != previous {
-		c.sessionMutex.Unlock()
-		return ctx.Err() == nil
+func (c *client) wakeWaitingCalls() {
+	c.wakeupMutex.Lock()
+	defer c.wakeupMutex.Unlock()
+	if c.wakeup != nil {
+		close(c.wakeup)
+		c.wakeup = nil
 	}
-	if c.connected == nil {
-		c.connected = make(chan struct{})
+}
+
+// waitForRetry returns when a call that has failed on previous, or has found no session, should try again. It reports false if ctx is done.
+// Tens of thousands of calls wait while a zone's clients move, so those of a client share one channel and one timer.
+func (c *client) waitForRetry(ctx context.Context, previous *session) bool {
+	c.wakeupMutex.Lock()
+	if current := c.session.Load(); current != nil && !current.hasEnded() {
+		c.wakeupMutex.Unlock()
+		return current != previous && ctx.Err() == nil || sleepFor(ctx, retryDelay)
 	}
-	connected := c.connected
-	c.sessionMutex.Unlock()
-	select {
-	case <-ctx.Done():
-	case <-connected:
-	case <-time.After(retryDelay):
+	if c.wakeup == nil {
+		c.wakeup = make(chan struct{})
+		time.AfterFunc(deadlineCheckInterval, c.wakeWaitingCalls)
 	}
+	wakeup := c.wakeup
+	c.wakeupMutex.Unlock()
+	<-wakeup
 	return ctx.Err() == nil
+}
+
+func (s *session) hasEnded() bool {
+	select {
+	case <-s.connection.Done():
+		return true
+	default:
+		return false
+	}
 }
 
 // openSession returns nil if e does not accept a connection.
@@ -119,6 +135,9 @@ func (c *client) openSession(ctx context.Context, e *endpoint) *session {
 	defer cancel()
 	connection, err := c.run.dialer.Dial(ctx, e.address)
 	if err != nil {
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			e.isDown.Store(true) // A stock client keeps a connection to each endpoint, and so knows this without a dial.
+		}
 		return nil
 	}
 	return &session{connection: connection, endpoint: e, failover: failover}
@@ -298,7 +317,7 @@ func (c *client) completeCall(ctx context.Context, call unaryCall, last attempt)
 				return last.session, err
 			}
 		}
-		if !c.waitForNextSession(ctx, last.session) {
+		if !c.waitForRetry(ctx, last.session) {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 		if time.Now().After(call.deadline) {

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/dev/workload/transport"
 )
@@ -20,6 +21,8 @@ const (
 	progressInterval = 10 * time.Second
 	progressWatchID  = -1
 	drainInterval    = 500 * time.Millisecond
+	// createBatchCount create requests share a write. One write for each saturates the generator when a zone's clients move.
+	createBatchCount = 64
 )
 
 var (
@@ -103,11 +106,16 @@ func (c *client) handleWatchResponse(response *watchResponse) bool {
 
 // sendWatchRequests ignores send errors, which the stream's receiver also gets.
 func (c *client) sendWatchRequests(ctx context.Context, stream *transport.Stream, startRevisions []int64, isCreated *atomic.Bool) {
+	requests := make([]proto.Message, 0, createBatchCount)
 	for index, group := range c.watchGroups {
 		key, end := c.run.keys.formatRange(group)
 		create := &pb.WatchCreateRequest{WatchId: int64(index + 1), Key: key, RangeEnd: end, StartRevision: startRevisions[index]}
-		if stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) != nil {
-			return
+		requests = append(requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+		if len(requests) == createBatchCount || index == len(c.watchGroups)-1 {
+			if stream.Send(requests...) != nil {
+				return
+			}
+			requests = requests[:0]
 		}
 	}
 	progress := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}

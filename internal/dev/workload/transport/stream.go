@@ -134,16 +134,17 @@ func (c *Conn) OpenStream(ctx context.Context, method string, deadline time.Time
 	return s, err
 }
 
-// Send waits for the send window. After an error, Receive returns the same one.
-func (s *Stream) Send(message proto.Message) error {
-	if err := s.encodeMessage(message); err != nil {
-		return err
-	}
+// Send waits for the send window. Its messages share a write, as consecutive ones do in grpc-go. After an error, Receive returns the same one.
+func (s *Stream) Send(messages ...proto.Message) error {
 	s.conn.mutex.Lock()
-	s.writeMessage()
-	err := s.outcome
-	s.conn.flushAndUnlock()
-	return err
+	defer s.conn.flushAndUnlock()
+	for _, message := range messages {
+		if err := s.encodeMessage(message); err != nil {
+			return err
+		}
+		s.writeMessage()
+	}
+	return s.outcome
 }
 
 // Receive waits for the next message. It returns io.EOF after the status OK.
