@@ -2,6 +2,9 @@ package pacing
 
 import "time"
 
+// maxIdentityCheckCount bounds the reads for one position of a busy log. Two more gain 0.7 ms at p50 and nothing at p99, for 2% of the bill.
+const maxIdentityCheckCount = 8
+
 // CountIdentityChecks returns how many reads of cluster.json accompany this member's next claim in race. The racers together
 // send enough that the fastest read seldom outlasts the fastest claim. fastGetLatency is 0 if unknown.
 // journal/shared-identity-check.md compares the counts.
@@ -19,6 +22,8 @@ func (s Snapshot) CountIdentityChecks(plan Plan, race Race, fastGetLatency time.
 		return 1
 	case race.IsSequential && plan.RacerCount < MaxRacerCount:
 		return 3
+	case race.Rank+race.ClaimCount*plan.groupSize >= maxIdentityCheckCount-plan.RacerCount:
+		return 1
 	}
 	return 2
 }
