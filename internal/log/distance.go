@@ -18,6 +18,8 @@ const (
 	// distanceQueryInterval separates the queries to a peer whose answer matters now, and staleDistanceInterval those to other remote peers.
 	distanceQueryInterval = time.Second
 	staleDistanceInterval = 10 * time.Second
+	// remoteParentQueryInterval bounds how long a member still counts as distant after its slow link has recovered.
+	remoteParentQueryInterval = 2 * heartbeatInterval
 	// storeSampleInterval separates the GETs of a member with remote peers, once it has enough samples.
 	storeSampleInterval = 5 * time.Second
 )
@@ -97,6 +99,8 @@ func (t *tree) updateDistances() {
 			continue
 		case t.now-d.reportedAt < silenceTimeout && (!d.IsRemote() || d.StoreLatency == 0):
 			interval = heartbeatInterval
+		case peer == u.parent && t.role.isDistant:
+			interval = remoteParentQueryInterval
 		case !isUsed && d.IsRemote():
 			interval = staleDistanceInterval
 		}
