@@ -31,7 +31,13 @@ A and C gain little alone, because the second position then hides them. The last
 A single client gains from C alone where the store commits early: 21.2 to 26.1 writes a second.
 
 The further GETs go only to a position that opens within half a fast PUT of the last response, so sporadic writes cost what they did. Early reads continue while one in eight shows an entry first, and otherwise one position in 33 has them.
-A mutex that is contended without a pause sends 75 PUTs and 230-450 GETs a second, against 55-60 and 120. The bill of a hand-off is 2% lower to 7% higher.
+A mutex that is contended without a pause sends 75 PUTs and 230-450 GETs a second, against 55-60 and 120. The bill of a hand-off is 2% lower to 8% higher.
+
+## Real members
+
+`HandOffs/client-mutex` on an idle 32-core machine, 6 s each: **22.3, 24.5 and 23.2** a second, against 18.0 in one run with the rules off. The median misses the target of 24.
+In a trace before the last three rules, a hand-off had 36.4 ms until the first response or early read, 2.3 more for the identity proof, 3.1 of delay, and 2.8 in hops, HTTP and apply.
+The bottleneck is the race: three members have three racers, which is also what the economy budget pays for. A fourth would gain 3 ms for $340 a month.
 
 | Rejected without building | Reason |
 |---|---|

@@ -59,3 +59,49 @@ One client's write has 5.8 in the request as the member sees it, 0.2 to start it
 | Proof requests every 0.5 ms | 0.25 ms for reads, for 6,000 more messages a second |
 
 Wrong guesses: that the protocol's task was short of processor time, and that holding only the acknowledgement would also gain without a fault.
+
+## A second account, by position
+
+Timestamps in members and store follow each position from its opening to the release of its writes. One run of 10-14 s for each column, on the idle machine, while the host withheld 0.65 core on average. Means in ms.
+*Pinned* gives each member three cores of its own, and the store two.
+
+| Step | 1x | 1x, pinned | 5 ms store, 1x | 5 ms store, one client | Bottleneck |
+|---|---|---|---|---|---|
+| Wait for the next position | 10.7 | 10.8 | 1.1 | 0.1 | The PUT budget |
+| Compress the batch | 0.39 | 0.37 | 0.13 | 0.08 | zstd |
+| Until the winner claims | 2.04 | 1.51 | 0.64 | 0.35 | The slowest of six peers: two hops and its compression |
+| Until the HTTP request | 0.66 | 0.59 | 0.35 | 0.45 | A new goroutine, MD5 and the AWS SDK |
+| Until the store's handler | 0.76 | 0.60 | 0.37 | 0.28 | Three goroutines and one process wake up |
+| **The store's delay, for the winner** | 30.25 | 30.56 | 5 | 5 | The fastest of five |
+| The store's late timer, and its commit | 0.59 | 0.42 | 0.27 | 0.20 | The instrument |
+| Until the winner knows | 0.40 | 0.33 | 0.37 | 0.42 | `net/http` and the SDK |
+| Announcement | 0.51 | 0.42 | 0.34 | 0.13 | One hop |
+| Lower positions | 0.23 | 0.19 | 0.03 | 0.01 | |
+| Delivery and apply | 1.52 | 1.21 | 0.36 | 0.17 | 190 writes in one goroutine |
+| Identity proof | 1.25 | 1.48 | 0.08 | 0.11 | The fastest of ten GETs |
+| Wake the callers, respond, flush | 1.3 | 1.4 | 0.4 | 0.2 | The same commit wakes hundreds of watch streams |
+| **The generator's p50 / p99** | 50.7 / 84.0 | 49.7 / 79.9 | 9.9 / 15.7 | 7.7 / 9.5 | |
+
+The schedule alone takes 41 of the 44 ms that the target allows, and the proof 1.3. The other 8 ms are ten steps, of which the largest takes 2, so no single change reaches the target.
+Seven members at a twentieth of the load gave 46.1 / 71.7 and 33.3 / 49.7, in one run of 4 s on the shared machine: about half of the gap is wake-ups, and half is work and queues.
+The simulation with 1.4 ms more for each request and 1.8 ms for each apply gives 46.1 / 75.1 and 33.5 / 51.5, against 43.2 / 70.8 and 31.5 / 48.5 without them.
+
+A third of the single client's writes in that column lacked the sole writer's shortcut, because the peers' write rates still held the preload. After a warm-up of 4 s nearly all have it.
+What remains above 5 ms is 1.35 in the SDK, `net/http` and the store, and the client's own round trip.
+
+**The PUTs above 0.3's are probably checkpoint chunks.** The store counted 17 a second, and as many GETs, while the preload's checkpoint was uploaded: 5% of the bill in the first 30 s. 0.3's were not counted by key.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Probes aim at an open position for 6-12 ms after its opening, instead of 0-12 | Simulated with those delays: reads 33.5 / 51.5 to 33.3 / 50.2. Never aiming at one gives 34.2 / 56.2. | Yes, scaled by the spread of the store's PUTs |
+| Eight identity checks instead of ten | $99 less, or 2.3%; writes 45.9 / 74.1 to 46.6 / 74.2 | Yes, because the p99 is the main figure and the bill has a limit |
+| 14% fewer probes instead | $120 less; reads 0.5 / 0.7 slower | No |
+| Thirteen checks | 0.6 at p50, for $144 | No |
+| Six racers | Simulated writes 46.9 / 74.6 and reads 33.0 / 49.1, against 45.9 / 74.1 and 33.4 / 50.6. One real run had 50.7 / 79.9 and 35.3 / 53.2. | No: writes gain nothing, and the store receives a fifth more bytes |
+| Four racers | Writes 45.4 / 75.7, reads 34.3 / 55.3 | No |
+| Watch events wait 1 ms, so that responses go first | The callers wake after 0.29 instead of 0.55 | No: every event would pay four times the gain |
+| The claim's goroutine starts last, so that it runs first | None measurable | No |
+| One racer on the 5 ms store | 11.0 / 211 in one run, in which the store's process was up to 77 ms late | No |
+| A distant follower samples the store with the first bytes of an entry | Copies of the log that cross to its region: 1.07-1.37 to 1.03-1.06, over six to eight seeds | Yes |
+
+A path around the SDK would save about 0.5 ms in each row, by the times above. It was [built once](object-store-client.md#the-sdks-middleware-stack) and deleted, and no cloud service is at hand to test a second one.

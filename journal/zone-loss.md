@@ -1,0 +1,42 @@
+# The worst second while a zone dies
+
+Times are in ms. The target is a write p99 of 150 in the worst second, when three of seven members are killed at 2x. It had been 186-215, without a profile.
+
+## Where the time goes
+
+Timestamps in members and generator, on an idle 32-core machine, with 21 cores for members and store and 9 for the generator. That run's worst second had 442.
+
+| From the kill | What happens |
+|---|---|
+| 0-50 | Racers wait 11 ms for the dead members' proposals, and three race instead of five |
+| 50-150 | The clients' sockets close. The kernel first frees the memory of a killed process. About 900 writes that were sent until then fail, and reads are repeated. |
+| 100-600 | 1,714 clients connect. A *refused* dial takes 30-140, and a successful one 50-300, because the generator's goroutines wait for a processor: its own lag reaches 143. |
+| Until 1,200 | They resume 107,000 watches |
+
+From 50 on, the median position of each 50 ms commits 32-55 after its opening, and is applied 1-6 later. A surviving member uses 3.1 of its 6 processors in that second, a quarter of that for the watches.
+So **the bottleneck is the generator**, which stands for 4,000 machines, and already uses 6 cores before the kill. Each call of a disconnected client needs a goroutine, and the dials queue behind 51,000 of those a second.
+The clients of the other zones share that queue, so their figures are the generator's too.
+
+## The log
+
+A peer was passed over as a racer after 250 ms of silence. Every running peer answers an opening at once, so one that has sent nothing for 20 ms and four usual delays since then is now passed over until its next message.
+That needs no closed socket, so it also covers a lost zone that sends no reset, and a paused process. It changes no role and no membership.
+
+| Simulated, the first second, mean of 20 seeds | Write p50 / p99 | Read p50 / p99 |
+|---|---|---|
+| A zone dies, before | 48.3 / 88.5 | 39.5 / 77.0 |
+| After | 45.1 / 82.3 | 37.5 / 72.9 |
+| The prober dies alone, before | 45.8 / 82.6 | 37.5 / 71.7 |
+| After | 43.3 / 77.8 | 35.8 / 67.9 |
+
+## The generator
+
+These correct the instrument, and gain nothing for a user. A stock client is connected to every endpoint, and sends its next call on another one at once.
+
+| It did | It does |
+|---|---|
+| Sleep 20-40 ms after each refused endpoint, in a fixed order that moved three sevenths of the clients to one member | Try the endpoints in random order, skip one that has refused any client, and back off after a whole round |
+| Poll for the next connection every 20 ms, with a timer for each call | Wake a client's calls when it has connected |
+| One system call for each of the 107,000 watches | One for 64 |
+
+With the first two rows in their first form, on 9 cores, one run each of the same members gave 315 before and 238 after.
