@@ -7,11 +7,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
@@ -24,6 +26,8 @@ const (
 	uncappedSubnet  = 1
 	firstMemberHost = 10
 	maxClusterSize  = 200
+
+	defaultBufferTime = 20 * time.Millisecond
 )
 
 func formatMemberHost(subnet, index int) string {
@@ -94,12 +98,23 @@ func (b *cappedBed) createCappedNetwork(ctx context.Context) error {
 	return b.capLinks(ctx, b.linkMbps)
 }
 
+func (b *cappedBed) formatDiscipline(mbps float64) string {
+	return fmt.Sprintf("root tbf rate %fmbit burst 256k latency %dus", mbps, cmp.Or(b.bufferTime, defaultBufferTime).Microseconds())
+}
+
 func (b *cappedBed) capLinks(ctx context.Context, mbps float64) error {
 	var lines []string
-	discipline := fmt.Sprintf("root tbf rate %fmbit burst 256k latency 20ms", mbps)
-	for index, prefix := range b.networkPrefixes {
-		lines = append(lines, fmt.Sprintf("tc qdisc replace dev veth%dx%d %s", cappedSubnet, index, discipline),
-			fmt.Sprintf("%s tc qdisc replace dev eth%d %s", prefix, cappedSubnet, discipline))
+	for index := range b.networkPrefixes {
+		lines = append(lines, fmt.Sprintf("tc qdisc replace dev veth%dx%d %s", cappedSubnet, index, b.formatDiscipline(mbps)))
+	}
+	return errors.Join(runCommandLines(ctx, lines...), b.capUplinks(ctx, b.clusterSize, mbps))
+}
+
+// capUplinks limits what the first memberCount members send.
+func (b *cappedBed) capUplinks(ctx context.Context, memberCount int, mbps float64) error {
+	var lines []string
+	for _, prefix := range b.networkPrefixes[:memberCount] {
+		lines = append(lines, fmt.Sprintf("%s tc qdisc replace dev eth%d %s", prefix, cappedSubnet, b.formatDiscipline(mbps)))
 	}
 	return runCommandLines(ctx, lines...)
 }

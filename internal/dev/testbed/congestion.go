@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,8 @@ var clientKinds = []string{"stock", "tailrace", "proxy"}
 // congestionTriggers has the values of --triggers. Each overloads the cluster until it returns.
 var congestionTriggers = map[string]func(context.Context, *cappedBed) error{
 	"burst": func(ctx context.Context, b *cappedBed) error {
+		b.fleet.writeBytes.Store(int64(b.burstWriteBytes))
+		defer b.fleet.writeBytes.Store(bulkWriteBytes)
 		b.fleet.setBulkRate(b.burstFactor * float64(b.logRate))
 		return b.waitForTriggerEnd(ctx)
 	},
@@ -42,7 +45,10 @@ var congestionTriggers = map[string]func(context.Context, *cappedBed) error{
 		return b.injectStoreFaults(ctx, devstore.Faults{ThrottleRate: 0.8})
 	},
 	"bandwidth-drop": func(ctx context.Context, b *cappedBed) error {
-		return errors.Join(b.capLinks(ctx, b.linkMbps/10), b.waitForTriggerEnd(ctx), b.capLinks(ctx, b.linkMbps))
+		return errors.Join(b.capLinks(ctx, b.linkMbps/b.dropFactor), b.waitForTriggerEnd(ctx), b.capLinks(ctx, b.linkMbps))
+	},
+	"uplink-drop": func(ctx context.Context, b *cappedBed) error {
+		return errors.Join(b.capUplinks(ctx, cmp.Or(b.slowMemberCount, b.clusterSize/2+1), b.linkMbps/b.dropFactor), b.waitForTriggerEnd(ctx), b.capLinks(ctx, b.linkMbps))
 	},
 	"restart": func(ctx context.Context, b *cappedBed) error {
 		b.killMembers()
@@ -65,18 +71,20 @@ var congestionTriggers = map[string]func(context.Context, *cappedBed) error{
 
 // congestionOptions holds the flags that only `testbed congestion` has.
 type congestionOptions struct {
-	clusterSize, clientCount         int
-	linkMbps, burstFactor            float64
-	logRate                          byteSize
-	triggers                         []string
-	triggerDuration, observationTime time.Duration
-	clientKind                       string
-	capsClients                      bool
+	clusterSize, clientCount          int
+	slowMemberCount                   int
+	linkMbps, burstFactor, dropFactor float64
+	logRate, burstWriteBytes          byteSize
+	bufferTime                        time.Duration
+	triggers                          []string
+	triggerDuration, observationTime  time.Duration
+	clientKind                        string
+	capsClients                       bool
 }
 
 func parseCongestionOptions(arguments []string) (o options, c congestionOptions, err error) {
 	triggerNames := slices.Sorted(maps.Keys(congestionTriggers))
-	c.logRate = 2e6
+	c.logRate, c.burstWriteBytes = 2e6, bulkWriteBytes
 	flags := pflag.NewFlagSet("testbed congestion", pflag.ContinueOnError)
 	flags.SortFlags = false
 	flags.StringSliceVar(&o.members, "member", nil, "tailrace `binaries` to measure in turn (default: --tool)")
@@ -84,9 +92,13 @@ func parseCongestionOptions(arguments []string) (o options, c congestionOptions,
 	flags.IntVar(&o.roundCount, "rounds", 1, "times that each --member meets each trigger, on a new cluster each time")
 	flags.IntVar(&c.clusterSize, "cluster-size", 7, "number of members")
 	flags.Float64Var(&c.linkMbps, "link-mbps", 100, "cap on each direction of a member's link to its peers and the store")
+	flags.DurationVar(&c.bufferTime, "link-buffer", defaultBufferTime, "longest time that a packet waits for a capped link")
+	flags.Var(&c.burstWriteBytes, "burst-value-size", "size of each bulk write in a burst")
 	flags.Var(&c.logRate, "log-rate", "bytes per second of bulk writes without a trigger")
 	flags.StringSliceVar(&c.triggers, "triggers", []string{"burst", "store-stall", "bandwidth-drop"}, "any of "+strings.Join(triggerNames, ", "))
 	flags.Float64Var(&c.burstFactor, "burst-factor", 5, "multiple of --log-rate in a burst")
+	flags.Float64Var(&c.dropFactor, "drop-factor", 10, "divisor of --link-mbps in bandwidth-drop and uplink-drop")
+	flags.IntVar(&c.slowMemberCount, "slow-members", 0, "number of members in uplink-drop (default: a majority)")
 	flags.DurationVar(&c.triggerDuration, "trigger-duration", 6*time.Second, "length of each trigger but ramp")
 	flags.DurationVar(&c.observationTime, "duration", 20*time.Second, "length of the measurement after the trigger")
 	flags.IntVar(&c.clientCount, "clients", 140, "number of clients, each with three endpoints and a lease of 10 s")
@@ -102,8 +114,10 @@ func parseCongestionOptions(arguments []string) (o options, c congestionOptions,
 		err = fmt.Errorf("unexpected argument %q", flags.Arg(0))
 	case c.clusterSize < 1 || c.clusterSize > maxClusterSize:
 		err = fmt.Errorf("--cluster-size is %d, expected 1 to %d", c.clusterSize, maxClusterSize)
-	case min(o.roundCount, c.clientCount) < 1 || !(min(c.linkMbps, c.burstFactor, float64(c.logRate)) > 0):
-		err = errors.New("--rounds, --clients, --link-mbps, --burst-factor and --log-rate must be positive")
+	case min(o.roundCount, c.clientCount) < 1 || !(min(c.linkMbps, c.burstFactor, c.dropFactor, float64(c.logRate), float64(c.burstWriteBytes), c.bufferTime.Seconds()) > 0):
+		err = errors.New("--rounds, --clients, --link-mbps, --link-buffer, --burst-factor, --drop-factor, --burst-value-size and --log-rate must be positive")
+	case c.slowMemberCount < 0 || c.slowMemberCount > c.clusterSize:
+		err = fmt.Errorf("--slow-members is %d, expected 0 to --cluster-size %d", c.slowMemberCount, c.clusterSize)
 	case min(c.triggerDuration, c.observationTime) < time.Second:
 		err = errors.New("--trigger-duration and --duration must be at least 1s")
 	case !slices.Contains(clientKinds, c.clientKind):
@@ -151,10 +165,13 @@ type congestionResult struct {
 	SmallWriteP99 int64   `json:"trigger_small_write_p99_ms"`
 	SustainedRate float64 `json:"sustained_bytes_per_second,omitempty"`
 	// WriteP99s has one element for each second after the trigger. From RecoveryTime on, each is at most twice NormalWriteP99.
-	WriteP99s          []int64 `json:"write_p99_ms"`
-	RecoveryTime       int     `json:"recovery_seconds"`
-	ClosedChannelCount int64   `json:"closed_keep_alive_channels"`
-	LostLeaseCount     int64   `json:"lost_leases"`
+	WriteP99s    []int64 `json:"write_p99_ms"`
+	RecoveryTime int     `json:"recovery_seconds"`
+	// LostSessionCount clients saw their keep-alive channel close. LostLeaseCount of them then found the lease expired.
+	LostSessionCount int64 `json:"lost_sessions"`
+	LostLeaseCount   int64 `json:"lost_leases"`
+	// LongestRenewalGap is the longest time between two responses on one keep-alive channel. The channel closes at the lease's TTL.
+	LongestRenewalGap int64 `json:"longest_renewal_gap_ms"`
 }
 
 func (r *congestionResult) format() string {
@@ -165,7 +182,7 @@ func (r *congestionResult) format() string {
 	if r.SustainedRate > 0 {
 		verdict += fmt.Sprintf("; sustains %.1f MB/s", r.SustainedRate/1e6)
 	}
-	return fmt.Sprintf("%s, %s: %s; %d leases lost, %d keep-alive channels closed\n", r.Member, r.Trigger, verdict, r.LostLeaseCount, r.ClosedChannelCount) +
+	return fmt.Sprintf("%s, %s: %s; %d sessions and %d leases lost, renewals at most %d ms apart\n", r.Member, r.Trigger, verdict, r.LostSessionCount, r.LostLeaseCount, r.LongestRenewalGap) +
 		fmt.Sprintf("  before: write p99 %d ms, read p99 %d ms; meanwhile: %.1f MB/s acknowledged, small writes' p99 %d ms\n", r.NormalWriteP99, r.NormalReadP99, r.CommitRate/1e6, r.SmallWriteP99) +
 		fmt.Sprintf("  write p99 in ms, for each second afterwards: %v\n", r.WriteP99s)
 }
@@ -203,7 +220,7 @@ func (b *cappedBed) measureTrigger(ctx context.Context, trigger string) (r conge
 		Member: b.executable, Trigger: trigger, SustainedRate: b.sustainedRate,
 		NormalWriteP99: f.computeP99(normalStart, normalEnd, smallWrite, bulkWrite).Milliseconds(), NormalReadP99: f.computeP99(normalStart, normalEnd, defaultRead).Milliseconds(),
 		CommitRate: f.computeCommitRate(start, end), SmallWriteP99: f.computeP99(start, end, smallWrite).Milliseconds(),
-		ClosedChannelCount: f.closedChannelCount.Load(), LostLeaseCount: f.lostLeaseCount.Load(),
+		LostSessionCount: f.lostSessionCount.Load(), LostLeaseCount: f.lostLeaseCount.Load(), LongestRenewalGap: f.getLongestRenewalGap().Milliseconds(),
 	}
 	for offset := time.Second; offset <= b.observationTime; offset += time.Second {
 		p99 := f.computeP99(end.Add(offset-time.Second), end.Add(offset), smallWrite, bulkWrite).Milliseconds()

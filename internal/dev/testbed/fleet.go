@@ -42,20 +42,23 @@ const (
 
 type fleetCall struct {
 	kind callKind
+	// valueBytes applies to a bulkWrite.
+	valueBytes int
 	// answeredAt is zero unless the call has succeeded.
 	dueAt, answeredAt time.Time
 }
 
 // fleet is an open-loop load from clients that each keep a lease alive.
 type fleet struct {
-	clients                                              []*clientv3.Client
-	tasks                                                sync.WaitGroup
-	bulkBytesPerSecond                                   atomic.Int64
-	closedChannelCount, lostLeaseCount, wrongAnswerCount atomic.Int64
+	clients                                            []*clientv3.Client
+	tasks                                              sync.WaitGroup
+	writeBytes, bulkBytesPerSecond                     atomic.Int64
+	lostSessionCount, lostLeaseCount, wrongAnswerCount atomic.Int64
 
-	mutex           sync.Mutex
-	calls           []fleetCall
-	highestRevision int64
+	mutex             sync.Mutex
+	calls             []fleetCall
+	highestRevision   int64
+	longestRenewalGap time.Duration
 }
 
 func (b *cappedBed) startFleet(ctx context.Context) error {
@@ -75,6 +78,7 @@ func (b *cappedBed) startFleet(ctx context.Context) error {
 		}
 	}
 	f := &fleet{}
+	f.writeBytes.Store(bulkWriteBytes)
 	ctx, cancel := context.WithCancel(ctx)
 	b.addCleanup(func() error {
 		cancel()
@@ -122,26 +126,29 @@ func (f *fleet) grantLeases(ctx context.Context) error {
 	return grants.Wait()
 }
 
-// renewLease calls KeepAlive again whenever its channel closes, until a member reports the lease as missing.
+// renewLease ends when its keep-alive channel closes, as a concurrency.Session does. It then asks whether the lease has expired too.
 func (f *fleet) renewLease(ctx context.Context, c *clientv3.Client, id clientv3.LeaseID) {
-	for {
-		if responses, err := c.KeepAlive(ctx, id); err == nil {
-			for range responses {
-				continue
-			}
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		f.closedChannelCount.Add(1)
-		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-		_, err := c.KeepAliveOnce(callCtx, id)
-		cancel()
-		if errors.Is(err, rpctypes.ErrLeaseNotFound) {
-			f.lostLeaseCount.Add(1)
-			return
+	if responses, err := c.KeepAlive(ctx, id); err == nil {
+		renewedAt := time.Now()
+		for range responses {
+			f.mutex.Lock()
+			f.longestRenewalGap, renewedAt = max(f.longestRenewalGap, time.Since(renewedAt)), time.Now()
+			f.mutex.Unlock()
 		}
 	}
+	if ctx.Err() != nil {
+		return
+	}
+	f.lostSessionCount.Add(1)
+	if _, err := c.KeepAliveOnce(ctx, id); errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		f.lostLeaseCount.Add(1)
+	}
+}
+
+func (f *fleet) getLongestRenewalGap() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.longestRenewalGap
 }
 
 func (f *fleet) offerCalls(ctx context.Context, kind callKind) {
@@ -149,20 +156,21 @@ func (f *fleet) offerCalls(ctx context.Context, kind callKind) {
 		dueAt, rate := nextAt, float64(smallCallRate)
 		f.tasks.Go(func() { f.recordCall(ctx, kind, dueAt) })
 		if kind == bulkWrite {
-			rate = float64(f.bulkBytesPerSecond.Load()) / bulkWriteBytes
+			rate = float64(f.bulkBytesPerSecond.Load()) / float64(f.writeBytes.Load())
 		}
 		nextAt = nextAt.Add(time.Duration(rand.ExpFloat64() / rate * float64(time.Second)))
 	}
 }
 
 func (f *fleet) recordCall(ctx context.Context, kind callKind, dueAt time.Time) {
+	call := fleetCall{kind: kind, valueBytes: int(f.writeBytes.Load()), dueAt: dueAt}
 	f.mutex.Lock()
 	index, minRevision := len(f.calls), f.highestRevision
-	f.calls = append(f.calls, fleetCall{kind: kind, dueAt: dueAt})
+	f.calls = append(f.calls, call)
 	f.mutex.Unlock()
 	ctx, cancel := context.WithDeadline(ctx, dueAt.Add(callTimeout))
 	defer cancel()
-	revision, err := sendCall(ctx, f.clients[rand.N(len(f.clients))], kind)
+	revision, err := sendCall(ctx, f.clients[rand.N(len(f.clients))], call)
 	if err != nil {
 		return
 	}
@@ -174,16 +182,16 @@ func (f *fleet) recordCall(ctx context.Context, kind callKind, dueAt time.Time) 
 	f.calls[index].answeredAt, f.highestRevision = time.Now(), max(f.highestRevision, revision)
 }
 
-func sendCall(ctx context.Context, c *clientv3.Client, kind callKind) (revision int64, err error) {
+func sendCall(ctx context.Context, c *clientv3.Client, call fleetCall) (revision int64, err error) {
 	key, transaction := fmt.Sprint("/congestion/", rand.N(1000)), c.Txn(ctx)
-	switch kind {
+	switch call.kind {
 	case smallWrite:
 		transaction = transaction.Then(clientv3.OpPut(key, key))
 	case defaultRead:
 		transaction = transaction.Then(clientv3.OpGet(key))
 	case bulkWrite:
-		value := make([]byte, 0, bulkWriteBytes)
-		for len(value) < bulkWriteBytes {
+		value := make([]byte, 0, call.valueBytes)
+		for len(value) < call.valueBytes {
 			value = binary.LittleEndian.AppendUint64(value, rand.Uint64())
 		}
 		transaction = transaction.If(clientv3.Compare(clientv3.Version(key), "<", 0)).Then(clientv3.OpPut(key, string(value)))
@@ -222,7 +230,7 @@ func (f *fleet) computeCommitRate(start, end time.Time) (bytesPerSecond float64)
 	defer f.mutex.Unlock()
 	for _, call := range f.calls {
 		if call.kind == bulkWrite && call.answeredAt.After(start) && call.answeredAt.Before(end) {
-			bytesPerSecond += bulkWriteBytes / end.Sub(start).Seconds()
+			bytesPerSecond += float64(call.valueBytes) / end.Sub(start).Seconds()
 		}
 	}
 	return bytesPerSecond
