@@ -77,7 +77,7 @@ Every poll in flight downloaded a new entry, and the other group filled the posi
 | Also: repeated losses count as a queue, and claims halve with each | 26 of 400 in 20 s. The long interval made batches old, which kept it long |
 | The same without the longer interval (kept) | 1 of 300 in 20 s |
 
-The property allows such groups 20 s. About one fresh seed in 150 still misses its limit.
+The property allows such groups 20 s.
 
 ## Other loops
 
@@ -115,6 +115,37 @@ Without congestion nothing changes. Three alternating runs of `scripts/benchmark
 | Before | 81-86 | 57-64 | 12.0-13.2 |
 | After | 79-85 | 56-63 | 12.1-13.2 |
 
+## Second round
+
+Traces of real members and of failing seeds showed these causes. The changes were measured together, except where a row has a figure.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| A member sent 1.6 MB into a link of 3 Mbit/s with no measured delay | Pings wait in the network's queue too | For a second, a core peer that is heard but answers no mark counts as a queue. For followers that delayed the change of a failed parent |
+| The queue returned every 3-5 s | Redundancy resumed a second after it drained, and one record raised a window from 2 to 36 KB | Repeated saturation lasts up to 3 s. A window at most doubles in one adjustment |
+| Slow members raced and forwarded | Stragglers were not marked on congested links, and late reports looked like failed links | They are compared with the fastest member. The link timeout has a margin |
+| One batch of 1.4 MB was in six uploads of one member | Each position carried it speculatively | Only while the uploads in flight are within their bound |
+| 8 s to recover from such values | Each member held one in its window and one in its intake, and fetched dropped batches only after the margin | Bytes beyond twice the window count at admission. The margin is short unless a peer reports a queue |
+| Sessions ended in a stall that all members had | Each took itself for bypassed | Streams stay for up to 4 s while the group is congested |
+| A store's queue grew without a bound | [1.54](bugs/1.54-store-that-queues.md) | The request rate follows its latency |
+
+### Unlinked groups
+
+The measure is the share of seeds with unlinked groups that miss the strict limit of 5 s, without the other faults. Samples of 55-260 seeds leave an error of several points.
+Before the changes, 6 of 170 missed it **without any overload**, because the polls of a fast store downloaded each entry many times.
+
+| Change | Any trigger | Bursts |
+|---|---|---|
+| None | 22 of 170 | 14 of about 42 |
+| Copies stop when they take longer than the round trip that they save. A hole waits while its owner wins later positions (later replaced) | 11 of 170 | |
+| Also: the p95 forgets a queue quickly, and four positions share a window | 7 of 170 | |
+| Also: one large upload at a time (dropped) | | 47-63 of 170 |
+| Instead of the wait for later positions, entries publish the owner's margin, and holes wait for it | | 10 of 55 |
+| Also: no batches to a foreign claimant that still hears this member. Both had uploaded them | | 9 of 55 |
+| Also: two overdue downloads of any positions count as a queue, and the intake holds a quarter of a window (kept) | 10 of 260 fresh seeds | 3 of 55 |
+
+So the limit for such groups stays at 20 s. Nine of those ten seeds have peer links that work in part, mostly with lost or delayed messages, and were not traced.
+
 ## Leases
 
 A lag of most members had delayed expiry by up to 10 minutes, to bridge a congestion that did not end. It also kept a dead member's locks for as long as a store was slow.
@@ -124,6 +155,4 @@ In the fifth, on the overloaded machine, the load generator stalled and sent no 
 ## Limits
 
 - A mark also waits for the processors, so a starved member takes itself for congested.
-- With three of five uplinks at 3 Mbit/s for 24 s, 19 of 140 sessions still ended.
-- The test bed lists closed keep-alive channels beside lost leases. A program that uses `Session` loses its locks with the channel.
 - Members of 0.3 answer no marks and have no window.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/replica/lease"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// stalled after minPartitionedStall, or after minIsolatedStall if all its peers have just become silent too.
 	minPartitionedStall = time.Second
 	minIsolatedStall    = 400 * time.Millisecond
+	// maxCongestedStall is the longest stall that the congestion of a whole group explains.
+	maxCongestedStall = 4 * time.Second
 	// stallLatencyFactor tells a stall from a slow store.
 	stallLatencyFactor = 3
 	// maxIsolatedSilence ends the time in which that silence is recent. Streams with "hasleader" have ended before.
@@ -57,10 +60,15 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context) {
 			q.endPartitionedStreams()
 			q.endLaggingStreams()
 		}
-		if q.server.backend.Leases().IsBypassed() {
+		if leases := q.server.backend.Leases(); leases.IsBypassed() && !isStallShared(leases.GetLogStatus()) {
 			q.endStalledStreams(q.busyStreams, errBypassed)
 		}
 	})
+}
+
+// isStallShared reports whether another member would answer no sooner. A client that moves there loses its renewals in flight.
+func isStallShared(logStatus lease.LogStatus) bool {
+	return logStatus.IsGroupCongested && logStatus.WriteStall < maxCongestedStall
 }
 
 func (q *renewalQueue) endStalledStreams(streams map[*renewalStream]struct{}, err error) {

@@ -38,7 +38,7 @@ type budget struct {
 
 // updatePlan takes a snapshot of the group, and divides the budget by it.
 func (p *protocol) updatePlan() {
-	p.group.self.slowdown = p.health.slowdown
+	p.group.self.slowdown = p.health.getSlowdown(p.now)
 	snapshot := pacing.Snapshot{
 		Members: p.budget.snapshot.Members[:0], KnownCount: p.budget.peerCount + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
 		GroupCount: p.schedule.CountGroups(), ForeignGroupCount: p.contention.countForeignGroups(p.now),
@@ -67,6 +67,8 @@ func (p *protocol) updatePlan() {
 		snapshot.Members[0].IdealRacerCount = p.group.self.idealRacerCount
 	}
 	p.budget.snapshot, p.budget.plan = snapshot, snapshot.ComputePlan()
+	// A late claim is repeated, so a store that queues would get the whole budget for faults.
+	p.budget.plan.RetrySpacing *= time.Duration(p.health.getQueueSlowdown(p.now))
 }
 
 // describeProbeBudget returns the inputs of package probing, without the shares that peers donate to a prober.
@@ -75,7 +77,7 @@ func (p *protocol) describeProbeBudget() probing.Snapshot {
 	return probing.Snapshot{
 		MemberID: p.group.self.ID, MemberCount: max(p.budget.snapshot.KnownCount, coreCount+p.budget.snapshot.ForeignCount),
 		CoreCount: coreCount, IsFollower: p.tree.isFollower(), FollowerShareCount: p.tree.getFollowerTotals().donatedShareCount,
-		PutBudget: p.tuning.PutBudget, Slowdown: p.health.slowdown * max(p.budget.plan.ProbeSlowdown, p.tree.getCoreProbeSlowdown()),
+		PutBudget: p.tuning.PutBudget, Slowdown: p.health.getSlowdown(p.now) * max(p.budget.plan.ProbeSlowdown, p.tree.getCoreProbeSlowdown()),
 		Put: probing.Latency{P5: put.p5, P95: put.p95}, Get: probing.Latency{P5: get.p5, P95: get.p95},
 	}
 }

@@ -119,19 +119,19 @@ func (p *protocol) claim(s *slot) {
 	if p.namesPredecessors {
 		entry.Predecessor = p.checker.GetPredecessor()
 	}
-	byteCount, maxBytes := 0, p.computeMaxClaimBytes()
+	byteCount, maxBytes, hasRoomForCopies := 0, p.computeMaxClaimBytes(), p.hasRoomForCopies()
 	for _, batch := range p.pool.batches {
 		if !p.bodyLimit.admitsBatch(byteCount, len(batch.Payload), p.now) {
 			continue
 		}
-		if byteCount < maxBytes && (batch.target == s.position && batch.isPending(p.now) || p.needsReproposal(batch)) {
+		if byteCount < maxBytes && (batch.target == s.position && batch.isPending(p.now) || p.needsReproposal(batch) && (hasRoomForCopies || !p.isInUndecidedClaim(batch))) {
 			entry.Batches = append(entry.Batches, batch.Batch)
 			byteCount += len(batch.Payload)
 		}
 	}
 	isCandidate := p.prepareCandidate(s, &entry)
 	if p.writesScheduleHints() {
-		entry.Batches = append(entry.Batches, p.createScheduleHint())
+		entry.Batches = append(entry.Batches, p.createScheduleHint()...)
 	}
 	request := claimRequest{entry: entry, object: objectBuffers.Get().(*[]byte)}
 	*request.object = logformat.AppendEntry((*request.object)[:0], entry, p.clusterID)

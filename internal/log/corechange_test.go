@@ -32,9 +32,9 @@ func TestIdleMemberIsNoStraggler(t *testing.T) {
 		member.roundTrip, member.roundTripExpiresAt = time.Millisecond, distantFuture
 	}
 	p.group.self.roundTrip, p.opener.lastOpenAt = 2*stragglerMargin, p.now
-	p.group.updateStragglerStatus(&p.health.roundTrip, false, p.hasLoad())
+	p.group.updateStragglerStatus(&p.health.roundTrip, false, p.hasLoad(), false)
 	require.True(t, p.group.isStraggler)
 	p.now += claimGracePeriod - heartbeatInterval
-	p.group.updateStragglerStatus(&p.health.roundTrip, false, p.hasLoad())
+	p.group.updateStragglerStatus(&p.health.roundTrip, false, p.hasLoad(), false)
 	require.False(t, p.group.isStraggler)
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// maxDownloadCount GETs of a whole entry may be in flight on congested links: the oldest, and one hedge.
 	maxDownloadCount = 2
+	// More than maxOverdueCount overdue GETs are not all lost.
+	maxOverdueCount = 4
 	// maxSpeculationTime applies to the frequent polls of a schedule, whose copies can themselves lengthen the hedge delay.
 	maxSpeculationTime = 150 * time.Millisecond
 )
@@ -33,25 +35,44 @@ func (p *protocol) mayDownloadSpeculatively(s *slot) bool {
 	if p.schedule.IsActive() {
 		maxAge = min(maxAge, max(maxSpeculationTime, 2*p.health.putLatency.p5))
 	}
-	return p.now >= p.flow.downloadsLimitedUntil && (len(s.downloads) < maxDownloadCount || p.now-s.downloads[maxDownloadCount-1] <= maxAge)
+	return !p.flow.downloads.IsLimited(p.now) && (len(s.downloads) < maxDownloadCount || p.now-s.downloads[maxDownloadCount-1] <= maxAge)
 }
 
-// measureDownloadDelay returns the queue delay of the link from the store. One overdue GET may be lost, so it takes two of an occupied position.
+// measureDownloadDelay returns the queue delay of the link from the store. One overdue GET may be lost, so it takes two
+// of an occupied position. Once downloads are limited to one of each foreign entry, any two count.
 func (p *protocol) measureDownloadDelay() time.Duration {
-	sentAt := distantFuture
-	for position := p.committed + 1; position <= min(p.frontier, p.committed+logformat.ClaimWindow); position++ {
-		if s := p.slots[position]; s != nil && s.isOccupied && s.entry == nil && len(s.downloads) >= maxDownloadCount {
-			sentAt = min(sentAt, max(s.downloads[maxDownloadCount-1], p.health.resumedAt))
+	isContended, dueAfter := p.hasForeignClaimants(), p.health.getLatency.getHedgeDelay()
+	// The two oldest downloads of different positions, and the oldest hedge.
+	firstSentAt, secondSentAt, hedgeSentAt, overdueCount := distantFuture, distantFuture, distantFuture, 0
+	for position := p.committed + 1; position <= p.committed+logformat.ClaimWindow; position++ {
+		s := p.slots[position]
+		if s == nil || s.entry != nil || len(s.downloads) == 0 {
+			continue
+		}
+		for _, sentAt := range s.downloads {
+			if p.flow.store.GetOverdueTime(max(sentAt, p.health.resumedAt)+dueAfter) > 0 {
+				overdueCount++
+			}
+		}
+		if s.isOccupied {
+			firstSentAt, secondSentAt = min(firstSentAt, s.downloads[0]), min(secondSentAt, max(firstSentAt, s.downloads[0]))
+		}
+		if s.isOccupied && len(s.downloads) >= maxDownloadCount {
+			hedgeSentAt = min(hedgeSentAt, s.downloads[maxDownloadCount-1])
 		}
 	}
-	delay := p.flow.store.GetOverdueTime(sentAt + p.health.getLatency.getHedgeDelay())
-	if delay >= flow.CongestionDelay {
-		p.flow.downloadsLimitedUntil = p.now + flow.MemoryPeriod
+	if isContended && p.flow.downloads.IsLimited(p.now) {
+		hedgeSentAt = min(hedgeSentAt, secondSentAt)
+	}
+	delay := p.flow.store.GetOverdueTime(max(hedgeSentAt, p.health.resumedAt) + dueAfter)
+	// Polls can fill the link before any of them has shown that a position is occupied.
+	if delay >= flow.CongestionDelay || isContended && overdueCount > maxOverdueCount {
+		p.flow.downloads.ObserveQueue(p.now)
 	}
 	return delay
 }
 
-// isSurplusDownload reports whether the GET of s that was sent at sentAt is neither the oldest nor the newest for an entry that exists.
+// isSurplusDownload reports whether the GET of s that was sent at sentAt is neither the oldest nor the newest.
 func (s *slot) isSurplusDownload(sentAt time.Duration) bool {
-	return s.isOccupied && len(s.downloads) > maxDownloadCount && sentAt > s.downloads[0] && sentAt < s.downloads[len(s.downloads)-1]
+	return len(s.downloads) > maxDownloadCount && sentAt > s.downloads[0] && sentAt < s.downloads[len(s.downloads)-1]
 }

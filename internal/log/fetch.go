@@ -102,6 +102,7 @@ func (p *protocol) computeFetchLimit() uint64 {
 // computeFetchTime returns when this member should next fetch s, at or below the frontier.
 func (p *protocol) computeFetchTime(s *slot) time.Duration {
 	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.tailReader.meanEntryBytes))
+	hedgeDelay += 3 * p.flow.downloads.GetTransferTime(p.now)
 	// Lost downloads look like a queue, so the margin must not postpone their repetition. Surplus ones are cancelled instead.
 	if !s.isOccupied || s.position > p.committed+1 {
 		hedgeDelay += p.flow.getMargin()
@@ -109,7 +110,7 @@ func (p *protocol) computeFetchTime(s *slot) time.Duration {
 	switch {
 	case s.isOccupied && s.fetches.lastSentAt < s.fetchAt, s.isOccupied && s.fetches.count == 0:
 		if s.awaitsMessages && p.tree.countGroupMembers() > 1 {
-			return s.fetchAt + p.flow.getMargin()
+			return s.fetchAt + p.flow.getInboundMargin()
 		}
 		return s.fetchAt
 	case s.isOccupied:
@@ -208,6 +209,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	}
 	if s := p.slots[result.Position]; s != nil && !result.isPrefixOnly {
 		s.downloads.remove(result.SentAt)
+	}
+	if p.hasForeignClaimants() {
+		p.flow.downloads.ObserveTransfer(len(result.body), result.latency, p.health.roundTrip.mean, p.now)
 	}
 	if result.err == nil && !result.isPrefixOnly && result.decodeError == nil {
 		p.checker.CompareResponse(result.Position, result.entry.Checksum, "returned an entry")

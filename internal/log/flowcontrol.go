@@ -15,6 +15,8 @@ const (
 	minUploadBytes = 128 << 10
 	// maxContendedBatchBytes lets computeMaxClaimBytes divide a window, because a batch cannot be divided once it is cut.
 	maxContendedBatchBytes = 64 << 10
+	// contendedPositionCount positions share a window beside foreign claimants, which wait only briefly for an upload.
+	contendedPositionCount = 4
 	// minBypassBytes of PriorityLimited may be in flight beside the smallest window.
 	minBypassBytes = 4 << 10
 )
@@ -47,13 +49,12 @@ type flowControl struct {
 	tree   *tree
 	health *storeHealth
 
-	window flow.Window
-	store  flow.StoreLink
+	window    flow.Window
+	store     flow.StoreLink
+	downloads flow.CopyMeter
 	// shared is the delay that limits the whole group, and own is at least that. It includes this member's links.
 	shared, own flow.Level
 	sampledAt   time.Duration
-	// Until downloadsLimitedUntil, only a GET of an occupied position asks for the whole object.
-	downloadsLimitedUntil time.Duration
 }
 
 // update measures the links, and tells the peers.
@@ -83,7 +84,7 @@ func (f *flowControl) update(storeDelay time.Duration) {
 	}
 	f.shared.Update(sharedDelay, f.now)
 	f.own.Update(max(sharedDelay, report.memberDelay), f.now)
-	f.health.isQueued = f.own.IsCongested()
+	f.health.isQueued, f.group.queueMargin = f.own.IsCongested(), f.getMargin()
 	f.sendReports(followers, queueReport{memberDelay: f.own.GetDelay()})
 }
 
@@ -138,6 +139,21 @@ func (f *flowControl) handleMessage(sender *peerState, received message) {
 // getMargin returns how long bulk data may still be queued when it would have arrived over idle links.
 func (f *flowControl) getMargin() time.Duration { return f.own.GetMargin() }
 
+// getInboundMargin is getMargin for a batch of a peer. It is short unless some peer reports a queue toward this
+// member, because the batch has then probably been dropped at a full link.
+func (f *flowControl) getInboundMargin() time.Duration {
+	margin := f.getMargin()
+	if margin == 0 || f.tree.isFollower() {
+		return margin
+	}
+	for _, peer := range f.group.members[1:] {
+		if peer.flow.getReport(f.now).linkDelay >= flow.TargetDelay {
+			return margin
+		}
+	}
+	return min(margin, 3*flow.TargetDelay)
+}
+
 // flight describes this member's uncommitted batches. age is that of the oldest one in the window.
 type flight struct {
 	windowBytes, urgentBytes int
@@ -159,14 +175,14 @@ func (p *protocol) measureFlight() (f flight) {
 
 func (p *protocol) computeIntakeLimits() intakeLimits {
 	// A window holds several batches, so that it drains and fills evenly.
-	halfWindow := p.flow.window.GetSize() / 2
-	batchBytes := p.bodyLimit.limitBatchBytes(min(halfWindow, targetBatchBytes), p.now)
+	halfWindow, sent := p.flow.window.GetSize()/2, p.measureFlight()
+	batchBytes, positionBytes := p.bodyLimit.limitBatchBytes(min(halfWindow, targetBatchBytes), p.now), min(2*halfWindow, targetBatchBytes)
 	if p.hasForeignClaimants() {
-		batchBytes = min(batchBytes, maxContendedBatchBytes)
+		batchBytes, positionBytes = min(batchBytes, maxContendedBatchBytes), min(positionBytes, p.flow.window.GetSize()/contendedPositionCount)
 	}
 	return intakeLimits{
-		batchBytes: batchBytes, positionBytes: min(2*halfWindow, targetBatchBytes), isBulkHeld: p.flow.own.IsCongested() || p.computeSendableBytes() <= 0,
-		bypassBytes: max(halfWindow, minBypassBytes) - p.measureFlight().urgentBytes,
+		batchBytes: batchBytes, positionBytes: positionBytes, isBulkHeld: p.flow.own.IsCongested() || p.computeSendableBytes() <= 0,
+		bypassBytes: max(halfWindow, minBypassBytes) - sent.urgentBytes, excessBytes: max(sent.windowBytes-max(4*halfWindow, minUploadBytes), 0),
 	}
 }
 
@@ -182,6 +198,12 @@ func (p *protocol) updateFlowControl() {
 		p.flow.window.ObserveStall(sent.windowBytes, p.now)
 	}
 	p.flow.update(max(uploadDelay, p.measureDownloadDelay()))
+	for _, peer := range p.group.mesh {
+		// A foreign claimant may still receive this member's batches, and both would upload them.
+		if _, isClaimant := p.contention.seenAt[peer.ID]; isClaimant && !peer.isInGroup(p.now) {
+			peer.flow.isFull = true
+		}
+	}
 	p.flow.window.Adjust(flow.Sample{
 		Links: &p.flow.own, InFlightBytes: sent.windowBytes, MemberCount: p.budget.peerCount + 1, LogBytesPerSecond: p.growth.bytesPerSecond,
 	}, p.now)
@@ -218,10 +240,15 @@ func (p *protocol) measureUploads() (byteCount int, startedAt time.Duration) {
 
 // computeSendableBytes returns the room in the window. Any positive room admits a whole batch.
 func (p *protocol) computeSendableBytes() int {
-	if p.flow.own.HasQueue() && !p.isDue(p.flow.window.GetSendTime()) {
+	isContended := p.hasForeignClaimants()
+	if (isContended || p.flow.own.HadQueue()) && !p.isDue(p.flow.window.GetSendTime()) {
 		return 0
 	}
-	return p.flow.window.GetSize() - p.measureFlight().windowBytes
+	room := p.flow.window.GetSize() - p.measureFlight().windowBytes
+	if isContended {
+		return min(room, p.flow.window.GetSize()/contendedPositionCount)
+	}
+	return room
 }
 
 // hasSendableRecords reports whether a position would take any of the records that wait.
@@ -272,10 +299,12 @@ func (p *protocol) isPrefixOverdue(margin time.Duration) bool {
 	return s != nil && s.isOpen && p.now-s.openedAt > p.health.getStallDelay()+margin
 }
 
-// hasRoomForRedundantClaim reports whether this member may upload s although another claim of it is known. Its
-// uploads in flight must stay within what the log has recently committed in maxUploadTime, and on congested links it must have none.
-// Only a repeated claim of the position that blocks the committed prefix is exempt, so that lost requests cannot stop the log.
+// hasRoomForRedundantClaim reports whether this member may upload s although another claim of it is known.
+// Only a repeated claim of the position that blocks the committed prefix is exempt from hasRoomForCopies, so that lost requests cannot stop the log.
 func (p *protocol) hasRoomForRedundantClaim(s *slot) bool {
+	if s.claims.inFlightCount > 0 && !p.flow.store.Uploads.AllowsCopies(s.uploadBytes, p.now) && !p.isDue(s.claims.lastSentAt+p.getResolveDelay(s)) {
+		return false
+	}
 	if s.position <= p.occupiedThrough+1 {
 		// The copies share one link, so each delays the others.
 		delay := p.health.putLatency.p5
@@ -286,9 +315,27 @@ func (p *protocol) hasRoomForRedundantClaim(s *slot) bool {
 			return true
 		}
 	}
+	return p.hasRoomForCopies()
+}
+
+// isInUndecidedClaim reports whether batch is bulk data, and one of the claims of its target may still commit it.
+func (p *protocol) isInUndecidedClaim(batch *pooledBatch) bool {
+	s := p.slots[batch.target]
+	return len(batch.Payload) >= flow.BulkBytes && s.isUndecided() && s.announcement == nil &&
+		slices.ContainsFunc(s.claimedBatchIDs, func(ids []logformat.BatchID) bool { return slices.Contains(ids, batch.ID) })
+}
+
+// hasRoomForCopies reports whether this member's uploads in flight are within what the log has recently
+// committed in maxUploadTime. On congested links it must have none.
+func (p *protocol) hasRoomForCopies() bool {
 	byteCount, _ := p.measureUploads()
 	if p.flow.own.IsCongested() {
 		return byteCount == 0
 	}
 	return byteCount < max(int(p.growth.bytesPerSecond*maxUploadTime.Seconds()), minUploadBytes)
+}
+
+// isSaturatedAlone reports whether this member's links are full, and a peer with free ones can claim instead.
+func (p *protocol) isSaturatedAlone() bool {
+	return p.flow.own.IsSaturated() && !p.flow.shared.IsSaturated() && p.group.hasClaimingPeer()
 }

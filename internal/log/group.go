@@ -99,6 +99,8 @@ type group struct {
 	nextBeaconIndex int
 	// usualDelay is the median delay of the peers in the group.
 	usualDelay time.Duration
+	// queueMargin is flowControl.getMargin.
+	queueMargin time.Duration
 	// A follower's reports to its parent count as heartbeats.
 	lastHeartbeatAt, nextHeartbeatAt time.Duration
 	isStraggler                      bool

@@ -6,13 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/flow"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 const (
 	latencySampleCount = 128
-	initialLatency     = 100 * time.Millisecond
+	// The p95 is at most recentFactor times the slowest of the last recentSampleCount, so that it follows the end of a queue at once.
+	recentSampleCount, recentFactor = 16, 3
+	initialLatency                  = 100 * time.Millisecond
 	// schedulingMargin keeps ordinary jitter on a fast store from looking like a lost request.
 	schedulingMargin = 5 * time.Millisecond
 	// slowTransferRate, in bytes per second, extends the timeouts of large objects.
@@ -38,10 +41,13 @@ func (e *latencyEstimator) observe(latency time.Duration) {
 	e.samples[e.sampleCount%latencySampleCount] = latency
 	e.sampleCount++
 	if e.sampleCount%8 == 0 {
-		samples := e.samples
+		samples, recentMax := e.samples, time.Duration(0)
+		for index := max(e.sampleCount-recentSampleCount, 0); index < e.sampleCount; index++ {
+			recentMax = max(recentMax, samples[index%latencySampleCount])
+		}
 		sorted := samples[:min(e.sampleCount, latencySampleCount)]
 		slices.Sort(sorted)
-		e.p5, e.p95 = sorted[len(sorted)*5/100], sorted[len(sorted)*95/100]
+		e.p5, e.p95 = sorted[len(sorted)*5/100], min(sorted[len(sorted)*95/100], recentFactor*recentMax)
 	}
 }
 
@@ -75,6 +81,7 @@ type storeHealth struct {
 	// slowdown stretches all pacing intervals after a 503. It is at least 1.
 	slowdown    float64
 	throttledAt time.Duration
+	requests    flow.RequestMeter
 	// isQueued means that a long latency is due to this member's links, and would lengthen the timeouts long after the queue has gone.
 	isQueued bool
 	// resumedAt is the first answer after the store was last failing. That was a stall, and no lasting rise
@@ -109,6 +116,7 @@ func (h *storeHealth) observeResponse(estimator *latencyEstimator, latency time.
 		if isPunctual || !h.isQueued && !h.spansStall(now-latency) {
 			estimator.observe(latency)
 		}
+		h.requests.ObserveAnswer(now-latency, now, !h.spansStall(now-latency))
 		if isPunctual {
 			h.punctualCount++
 		}
@@ -119,6 +127,24 @@ func (h *storeHealth) observeResponse(estimator *latencyEstimator, latency time.
 		h.slowdown, h.throttledAt = min(h.slowdown*1.25, maxSlowdown), now
 	}
 	return false
+}
+
+func (h *storeHealth) observeRequest(now time.Duration) {
+	h.unansweredRequests.observeRequest(now)
+	h.requests.ObserveRequest(now)
+}
+
+// getQueueSlowdown is 1 for a store that answers nothing. That gets few requests anyway, and they must notice its return.
+func (h *storeHealth) getQueueSlowdown(now time.Duration) float64 {
+	if h.isFailing(now) {
+		return 1
+	}
+	return min(h.requests.GetSlowdown(), maxSlowdown)
+}
+
+// getSlowdown covers both a store that refuses requests and one that queues them.
+func (h *storeHealth) getSlowdown(now time.Duration) float64 {
+	return max(h.slowdown, h.getQueueSlowdown(now))
 }
 
 // decaySlowdown follows the end of throttling. A slowed member sends so few requests that their answers alone would take ten seconds.

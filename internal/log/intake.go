@@ -60,6 +60,8 @@ type intakeLimits struct {
 	isBulkHeld bool
 	// bypassBytes is the size up to which the urgent queue takes records of PriorityLimited.
 	bypassBytes int
+	// excessBytes are in flight beyond twice the window, as with one very large record. They count as waiting.
+	excessBytes int
 }
 
 // intake collects records and barrier requests from concurrent callers until

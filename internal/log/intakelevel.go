@@ -7,7 +7,7 @@ import "cmp"
 func (l *Log) GetIntakeLevel() (waitingBytes, batchBytes int64) {
 	l.intake.mutex.Lock()
 	defer l.intake.mutex.Unlock()
-	return int64(l.intake.bulk.byteCount), int64(cmp.Or(l.intake.positionBytes, targetBatchBytes))
+	return int64(l.intake.bulk.byteCount + l.intake.excessBytes), int64(cmp.Or(l.intake.positionBytes, targetBatchBytes))
 }
 
 // HasBypassRoom reports whether a record of PriorityLimited would now bypass the window.

@@ -3,17 +3,20 @@ package log
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/latency"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -81,6 +84,8 @@ type peerFault struct {
 	maxP99Ratio float64
 	// testStore replaces the store of the test, for a fault that is hardest on another one.
 	testStore string
+	// isAtVersion4 selects the identity checks of feature version 4, which every upgrade passes through.
+	isAtVersion4 bool
 }
 
 func listPeerFaults() []peerFault {
@@ -144,7 +149,7 @@ type faultResult struct {
 func measurePeerFault(t testing.TB, fault peerFault, store string, seed uint64, duration time.Duration) faultResult {
 	const requestRate = 150
 	c := &faultyCluster{testCluster: newTestCluster(t, seed)}
-	c.tuning.LargeEntryBytes = 1
+	c.tuning.LargeEntryBytes, c.confirmsAtOrigin = 1, !fault.isAtVersion4
 	c.adjustConfig = func(config *Config) { config.Transport = faultyTransport{c, *config} }
 	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
 	c.bucket.SplitLatency = store == "split"
@@ -210,19 +215,42 @@ func BenchmarkPeerFaults(b *testing.B) {
 }
 
 // The limits compare simulated times, which do not depend on the machine.
-func TestPeerFaultsKeepBudgetAndLatency(t *testing.T) {
+// runAtEachFeatureVersion runs test as parallel subtests.
+func runAtEachFeatureVersion(t *testing.T, test func(t *testing.T, isAtVersion4 bool)) {
+	for _, version := range []int{4, 5} {
+		t.Run(fmt.Sprint("version-", version), func(t *testing.T) {
+			t.Parallel()
+			test(t, version == 4)
+		})
+	}
+}
+
+func selectReporter(t *testing.T, isKnownIssue bool) assert.TestingT {
+	if isKnownIssue {
+		return knownbug.ExpectFailure(t, "1.60")
+	}
+	return t
+}
+
+func TestPeerFaultsKeepBudgetAndLatency(t *testing.T) { runAtEachFeatureVersion(t, checkPeerFaults) }
+
+func checkPeerFaults(t *testing.T, isAtVersion4 bool) {
 	const seed, duration, faultFactor = 26, 8 * time.Second, 1.5
 	faults := listPeerFaults()
+	for index := range faults {
+		faults[index].isAtVersion4 = isAtVersion4
+	}
 	undisturbed := measurePeerFault(t, faults[0], "before", seed, duration)
 	for _, fault := range faults[1:] {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
 			result := measurePeerFault(t, fault, cmp.Or(fault.testStore, "before"), seed, duration)
 			require.LessOrEqual(t, result.putRate, faultFactor*DefaultPutBudget)
-			require.LessOrEqual(t, result.getRate, faultFactor*4*DefaultPutBudget)
+			reporter := selectReporter(t, isAtVersion4 && slices.Contains([]string{"cut-off", "unheard", "3+4", "3+4-entered", "2+2+3"}, fault.name))
+			assert.LessOrEqual(reporter, result.getRate, faultFactor*4*DefaultPutBudget)
 			require.Less(t, max(result.writeMax, result.faultyWriteP99), 3000.0)
 			if fault.maxP99Ratio > 0 {
-				require.LessOrEqual(t, result.writeP99, fault.maxP99Ratio*undisturbed.writeP99)
+				assert.LessOrEqual(reporter, result.writeP99, fault.maxP99Ratio*undisturbed.writeP99)
 			}
 			if fault.name == "503-for-all" {
 				require.Less(t, result.putRate, undisturbed.putRate/4)
@@ -291,12 +319,18 @@ func TestBrokenInvariantStopsTheLog(t *testing.T) {
 }
 
 func TestHintKeepsItsStoredLayout(t *testing.T) {
-	hint := pacing.ScheduleHint{GroupID: 9, Interval: 13400 * time.Microsecond, Lag: 50 * time.Millisecond}
-	batch := encodeScheduleHint(hint)
-	require.Equal(t, logformat.Batch{ID: logformat.BatchID{Incarnation: 0x54525301_0086_01f4, Sequence: 9}}, batch)
-	decoded, hasHint := decodeScheduleHint(&logformat.Entry{Batches: []logformat.Batch{sampleEntry.Batches[0], batch}})
-	require.True(t, hasHint)
-	require.Equal(t, hint, decoded)
-	_, hasHint = decodeScheduleHint(&sampleEntry)
+	hintBatch := logformat.Batch{ID: logformat.BatchID{Incarnation: 0x54525301_0086_01f4, Sequence: 9}}
+	marginBatch := logformat.Batch{ID: logformat.BatchID{Incarnation: 0x54524d01_0000_4e20, Sequence: 9}}
+	for _, expected := range []struct {
+		margin  time.Duration
+		batches []logformat.Batch
+	}{{0, []logformat.Batch{hintBatch}}, {2 * time.Second, []logformat.Batch{marginBatch, hintBatch}}} {
+		hint := pacing.ScheduleHint{GroupID: 9, Interval: 13400 * time.Microsecond, Lag: 50 * time.Millisecond, UploadMargin: expected.margin}
+		require.Equal(t, expected.batches, encodeScheduleHint(hint))
+		decoded, hasHint := decodeScheduleHint(&logformat.Entry{Batches: append(sampleEntry.Batches[:1:1], expected.batches...)})
+		require.True(t, hasHint)
+		require.Equal(t, hint, decoded)
+	}
+	_, hasHint := decodeScheduleHint(&sampleEntry)
 	require.False(t, hasHint)
 }

@@ -113,7 +113,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		stepContext: &p.stepContext, host: p, window: &p.window, checker: p.checker, group: p.group, pool: &p.pool, relay: &p.relay, reads: &p.barriers,
 		fixedFanOut: topology.FanOut{Core: tuning.FanOut, Follower: tuning.FanOut},
 	}
-	p.flow = flowControl{stepContext: &p.stepContext, group: p.group, tree: &p.tree, health: &p.health, sampledAt: distantPast, downloadsLimitedUntil: distantPast}
+	p.flow = flowControl{stepContext: &p.stepContext, group: p.group, tree: &p.tree, health: &p.health, sampledAt: distantPast}
 	p.updatePlan()
 	return p
 }

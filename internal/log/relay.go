@@ -46,7 +46,8 @@ func (r *relay) addEntry(entry logformat.Entry) {
 func (r *relay) requestEntries(peerID, peerCommitted uint64) {
 	// The store can answer enough requests to count as healthy, and still fail each GET of the entry that blocks the prefix.
 	next := r.window.slots[r.window.committed+1]
-	isBlocked := next != nil && next.entry == nil && next.fetches.count >= relayFetchCount && next.fetches.inFlightCount == 0
+	isBlocked := next != nil && next.entry == nil && next.fetches.count >= relayFetchCount && next.fetches.inFlightCount == 0 &&
+		(!next.awaitsMessages || next.fetches.lastSentAt >= next.fetchAt)
 	if !isBlocked && !r.health.isFailing(r.now) && !r.checker.IsNextEntryMissing() || r.now < r.lastRequestAt+relayRequestInterval {
 		return
 	}

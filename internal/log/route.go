@@ -9,6 +9,9 @@ import (
 // so that a route replaces a failed link before the group splits.
 const linkTimeout = 350 * time.Millisecond
 
+// maxLinkMargin extends it on congested links, and still leaves time for a route.
+const maxLinkMargin = 400 * time.Millisecond
+
 // maxControlBytes is the size above which a message with batches is bulk data.
 const maxControlBytes = 2 << 10
 
@@ -22,17 +25,22 @@ type link struct {
 	via *peerState
 }
 
+// getLinkTimeout allows for the queue in the network, which control messages share with bulk data.
+func (g *group) getLinkTimeout() time.Duration {
+	return linkTimeout + min(g.queueMargin, maxLinkMargin)
+}
+
 // isReachable reports whether peer is known to hear this member directly.
 // A peer that has never heard it may not have it in its mesh, and then does not list it as unheard.
 func (g *group) isReachable(peer *peerState) bool {
-	return g.now-peer.link.reportedAt < linkTimeout && peer.isBidirectional && !slices.Contains(peer.link.report.unheardIDs, g.self.ID)
+	return g.now-peer.link.reportedAt < g.getLinkTimeout() && peer.isBidirectional && !slices.Contains(peer.link.report.unheardIDs, g.self.ID)
 }
 
 // updateRoutes runs with each heartbeat, and fills in the lists of the report that accompanies it.
 func (g *group) updateRoutes(report *linkReport) {
 	var forwarders []*peerState
 	for _, peer := range g.mesh {
-		if g.now-peer.link.directAt >= linkTimeout {
+		if g.now-peer.link.directAt >= g.getLinkTimeout() {
 			report.unheardIDs = append(report.unheardIDs, peer.ID)
 		}
 		if peer.delay.IsLate(g.usualDelay) {
@@ -78,10 +86,14 @@ func (p *protocol) receive(senderID uint64, received message) {
 	if sender == nil {
 		return
 	}
-	if p.now-sender.flow.receivedAt > linkTimeout {
+	if p.now-sender.flow.receivedAt > p.group.getLinkTimeout() {
 		sender.flow.DiscardMarks()
 	}
 	sender.flow.receivedAt = p.now
+	if sender.isInMesh {
+		// A follower has one link, and must not take its failure for a queue.
+		sender.flow.ObserveMessage(p.now)
+	}
 	switch m := received.(type) {
 	case forwardRequest:
 		if p.group.findPeer(m.receiverID) != nil {

@@ -60,6 +60,7 @@ func (c *testCluster) meterTraffic() *trafficMeter {
 type scaleScenario struct {
 	// countsPendingReads reports unanswered reads as a figure, instead of failing the test.
 	countsPendingReads bool
+	isAtVersion4       bool
 
 	memberCount int
 	tuning      Tuning
@@ -78,7 +79,7 @@ type scaleScenario struct {
 // measureScale returns figures by unit. Latencies are in milliseconds, and rates per second.
 func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]float64 {
 	c := &faultyCluster{testCluster: newTestCluster(t, seed)}
-	c.tuning, c.paddingBytes = scenario.tuning, scenario.paddingBytes
+	c.tuning, c.paddingBytes, c.confirmsAtOrigin = scenario.tuning, scenario.paddingBytes, !scenario.isAtVersion4
 	c.tuning.LargeEntryBytes = 1
 	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
 	if scenario.delayUnit > 0 {

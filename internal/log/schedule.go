@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/log/flow"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 )
@@ -15,10 +16,13 @@ func (p *protocol) writesScheduleHints() bool {
 	return p.budget.snapshot.ForeignCount > 0
 }
 
-func (p *protocol) createScheduleHint() logformat.Batch {
+func (p *protocol) createScheduleHint() []logformat.Batch {
 	hint := pacing.ScheduleHint{GroupID: p.group.getGroupID(), Lag: p.schedule.GetLag()}
 	if p.schedule.IsActive() {
 		hint.Interval = p.budget.plan.ScheduleInterval
+	}
+	if p.flow.own.IsCongested() && p.pool.undecidedBytes >= flow.BulkBytes {
+		hint.UploadMargin = p.flow.getMargin()
 	}
 	return encodeScheduleHint(hint)
 }
@@ -36,7 +40,7 @@ func (p *protocol) observeScheduleHint(s *slot, isForeign bool) {
 			p.schedule.Synchronize(s.position, hint, p.health.putLatency.p5, p.now)
 		}
 		hasRecords := slices.ContainsFunc(s.entry.Batches, func(batch logformat.Batch) bool { return len(batch.Payload) > 0 })
-		p.schedule.ObserveScheduleHint(hint, hasRecords, p.now)
+		p.schedule.ObserveScheduleHint(hint, hasRecords || hint.UploadMargin > 0, p.now)
 	}
 }
 
@@ -48,6 +52,7 @@ func (p *protocol) updateSchedule() {
 		Interval:     p.budget.plan.ScheduleInterval,
 		NextPosition: p.occupiedThrough + 1,
 		ResolveDelay: p.health.putLatency.getHedgeDelay(),
+		Margin:       p.flow.getMargin(),
 		IsForeign:    func(memberID uint64) bool { return p.group.isForeign(memberID) },
 	}, p.now)
 	if p.schedule.IsActive() != wasActive {
@@ -87,9 +92,9 @@ func (p *protocol) isPolled(s *slot) bool {
 // computeHoleTime returns from when a 404 shows that nobody is about to fill s, which has been passed.
 func (p *protocol) computeHoleTime(s *slot) time.Duration {
 	if p.schedule.IsActive() {
-		return max(s.passedAt, p.schedule.ComputeDueTime(s.position)+p.getResolveDelay(s)+pacing.MaxGatherDelay)
+		return max(s.passedAt, p.schedule.ComputeDueTime(s.position)+p.schedule.GetUploadMargin(s.position)+p.getResolveDelay(s)+pacing.MaxGatherDelay)
 	}
-	return s.passedAt
+	return s.passedAt + p.flow.getMargin()/2
 }
 
 // pollForeignPositions spends this member's share of the GET budget on the other
@@ -126,6 +131,9 @@ func (p *protocol) pollForeignPositions() {
 // shareEntry passes on the entry of s, which this member has just read from the store as object.
 func (p *protocol) shareEntry(s *slot, object []byte) {
 	switch {
+	case p.schedule.IsActive() && p.group.isForeign(s.entry.ClaimantID) && len(object) >= flow.BulkBytes && (p.flow.own.IsCongested() || p.flow.downloads.IsLimited(p.now)):
+		// The peers are probably downloading it too.
+		p.announce(*s.entry)
 	case p.schedule.IsActive() && p.group.isForeign(s.entry.ClaimantID) && !s.entry.IsStray():
 		// The peers have none of its batches.
 		for _, peer := range p.group.members[1:] {

@@ -62,13 +62,13 @@ func (p *protocol) updateCore() {
 	p.updatePlan()
 	isThrottledAlone := p.budget.plan.IsThrottledAlone(p.health.slowdown)
 	if p.now >= p.group.nextHeartbeatAt {
-		p.group.updateStragglerStatus(&p.health.roundTrip, p.growth.hasLargeEntries(), p.hasLoad() && !p.flow.shared.IsCongested())
+		p.group.updateStragglerStatus(&p.health.roundTrip, p.growth.hasLargeEntries(), p.hasLoad(), p.flow.own.IsCongested())
 		if isThrottledAlone {
 			// The member sends too few requests to learn from them that throttling has ended.
 			p.health.slowdown *= idleSlowdownDecay
 		}
 	}
-	canClaim := !p.group.isStraggler && (!p.group.isLate() || !p.group.hasClaimingPeer() || p.flow.shared.IsCongested()) && !isThrottledAlone && p.isFitToClaim()
+	canClaim := !p.group.isStraggler && !p.isSaturatedAlone() && (!p.group.isLate() || !p.group.hasClaimingPeer() || p.flow.shared.IsCongested()) && !isThrottledAlone && p.isFitToClaim()
 	if canClaim == p.group.self.canClaim && !p.isDue(p.group.nextHeartbeatAt) {
 		return
 	}
@@ -86,7 +86,7 @@ func (p *protocol) describeSelf() heartbeat {
 	return heartbeat{
 		committed:       p.committed,
 		canClaim:        self.canClaim,
-		slowdownPercent: uint64(p.health.slowdown * 100),
+		slowdownPercent: uint64(p.health.getSlowdown(p.now) * 100),
 		idealRacerCount: uint64(self.idealRacerCount),
 		heardIDs:        p.group.listHeardIDs(),
 	}

@@ -55,6 +55,8 @@ type Status struct {
 	WindowBytes int
 	// IsCongested means that QueueDelay has recently reached flow.CongestionDelay.
 	IsCongested bool
+	// IsGroupCongested means that the same holds for most members of a group of several.
+	IsGroupCongested bool
 }
 
 // GetWriteStall returns how long this member has been unable to get a write committed.
@@ -68,7 +70,8 @@ func (p *protocol) getStatus() Status {
 		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, ConfirmedAt: p.confirmedAt,
 		GroupSize: p.tree.countGroupMembers(), IsFollower: p.tree.isFollower(), FollowerCount: p.tree.countFollowers(),
 		QueueDelay: p.flow.own.GetDelay(), WindowBytes: p.flow.window.GetSize(), IsCongested: p.flow.own.IsCongested(),
-		VacantPosition: vacantPosition, VacantAt: vacantAt,
+		IsGroupCongested: p.flow.shared.IsCongested() && p.tree.countGroupMembers() > 1,
+		VacantPosition:   vacantPosition, VacantAt: vacantAt,
 		WriteCommittedAt: p.writes.committedAt, WriteWaitingSince: p.writes.waitingSince, IsPutFailing: p.writes.isPutFailing(),
 	}
 }

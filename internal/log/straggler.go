@@ -3,6 +3,8 @@ package log
 import (
 	"slices"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/flow"
 )
 
 const (
@@ -30,9 +32,9 @@ func (m *roundTripMeter) observe(latency time.Duration) {
 // updateStragglerStatus runs with each heartbeat. A straggler leaves the races
 // to others: it would seldom win, and its claims lack batches that all other
 // claims hold, which has those batches stored twice.
-func (g *group) updateStragglerStatus(meter *roundTripMeter, hasLargeEntries, hasLoad bool) {
+func (g *group) updateStragglerStatus(meter *roundTripMeter, hasLargeEntries, hasLoad, isCongested bool) {
 	self := &g.self
-	if meter.sampleCount > 0 && meter.totalCount == roundTripSmoothing && hasLargeEntries {
+	if meter.sampleCount > 0 && meter.totalCount == roundTripSmoothing && (hasLargeEntries || isCongested) {
 		self.roundTrip, self.roundTripExpiresAt, meter.sampleCount = meter.mean, g.now+silenceTimeout, 0
 		g.broadcast(roundTripReport{meter.mean})
 	}
@@ -43,12 +45,16 @@ func (g *group) updateStragglerStatus(meter *roundTripMeter, hasLargeEntries, ha
 		}
 	}
 	slices.Sort(roundTrips)
-	margin := stragglerMargin
+	margin, referenceIndex := stragglerMargin, len(roundTrips)/2
+	if isCongested {
+		// The links of most members may be full, and every claim through one of them delays its other data.
+		margin, referenceIndex = flow.TargetDelay, 0
+	}
 	if g.isStraggler {
 		margin /= 2
 	}
 	// When a load ends, a prober's last responses are its slowest, and few later samples correct its mean.
-	g.isStraggler = hasLoad && self.hasRoundTrip(g.now) && self.roundTrip > roundTrips[len(roundTrips)/2]+margin
+	g.isStraggler = hasLoad && self.hasRoundTrip(g.now) && self.roundTrip > roundTrips[referenceIndex]+margin
 }
 
 func (s *peerState) hasRoundTrip(now time.Duration) bool {

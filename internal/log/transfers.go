@@ -44,7 +44,7 @@ func (l *Log) cancelObsoleteTransfers(p *protocol) {
 		return
 	}
 	l.transfers = slices.DeleteFunc(l.transfers, func(t transfer) bool {
-		if t.ctx.Err() == nil && p.flow.own.IsCongested() && p.isObsolete(t) {
+		if t.ctx.Err() == nil && (p.flow.own.IsCongested() || t.downloadSentAt != distantPast && p.flow.downloads.IsLimited(p.now)) && p.isObsolete(t) {
 			p.counters.CancelledTransferCount++
 			t.cancel()
 		}

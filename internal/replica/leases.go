@@ -29,7 +29,7 @@ func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 	return lease.LogStatus{
 		Vacancy:   lease.Vacancy{Position: status.VacantPosition, At: status.VacantAt},
 		StoreTime: r.config.Clock.EstimateTime().UnixMilli(), WriteStall: status.GetWriteStall(r.config.Scheduler.Now()),
-		IsPutFailing: status.IsPutFailing, GroupSize: status.GroupSize,
+		IsPutFailing: status.IsPutFailing, GroupSize: status.GroupSize, IsGroupCongested: status.IsGroupCongested,
 		IsIsolated: status.GroupSize <= 1 && r.config.Scheduler.Now()-status.ConfirmedAt >= unreachableTimeout,
 	}
 }

@@ -1,4 +1,10 @@
 # 1.54 A store that queues beyond its capacity
 
-**Open.** On a machine with a load average of 150-350, three members with the default budget overloaded Azurite and fake-gcs-server, which answer late instead of with status 503. Requests timed out and were repeated, and a restarted member was not ready after 90 s.
-The same test passed with `--put-budget 25`. The pace of requests follows refusals and queued bytes, but not the latency of a store that is short of CPU time. That explanation is an inference: the requests were not counted.
+**Open for very small capacities.** Azurite and fake-gcs-server answer late instead of with status 503. The pace of requests followed only refusals and queued bytes, so the store's queue grew until every request timed out.
+A simulated store of 150 requests a second reproduces it: three members committed no write.
+
+The request budget is now divided by `1 + (latency - 150 ms) / 40 ms`, where the latency is the least of the last eight requests. That store then has a write p50 / p99 of about 0.7 / 1.4 s (`TestRequestRateFollowsStoreThatQueues`).
+`TestFaultsOnRealStores` uses the default budget again.
+
+With 50 requests a second for three members, or 100 for seven, the first second still queues 8 s of requests. The tail check then expires, and the cycle repeats. A hard bound on the requests in flight would have to cover polls, scans and identity checks.
+Slowing the repeated GETs too made a store with a steady 2.5 s fail its calls.

@@ -26,16 +26,13 @@ func TestFaultsOnRealStores(t *testing.T) {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
 			options := testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, Store: kind}
-			if kind == teststore.Azurite || kind == teststore.FakeGCS {
-				// The default budget allows 1,250 requests a second, which is more than an emulator serves.
-				options.ServeFlags = []string{"--put-budget", "25"}
-			}
 			f := startFixtureWith(t, options, 150, historycheck.Keys, historycheck.Locks)
-			defer f.checkHistory()
 			for _, fault := range append(selectFaults(t, "kill a member", "pause all members but one", "wipe all members",
 				"pause a member across a truncation", "cut all peer links"), pauseStore) {
 				f.runFault(fault)
 			}
+			// The load ends first, because it leaves an emulator no capacity.
+			f.checkHistory()
 			command := testcluster.NewCommand(t, waitTimeout, "check-store", "--assume-durable-store", "--rounds", "20")
 			command.Args = append(command.Args, devcluster.ListStoreFlags(f.StoreURL(), f.Store.Endpoint)...)
 			command.Env = append(command.Env, f.Store.Environment...)

@@ -108,3 +108,36 @@ func TestWindowDoesNotGrowWithoutCommits(t *testing.T) {
 	}
 	require.Equal(t, initialClusterBytes/8, window.GetSize())
 }
+
+func TestHeardPeerThatAnswersNoPingShowsQueueBriefly(t *testing.T) {
+	link := newMeasuredLink(t)
+	link.ObserveMessage(1500 * millisecond)
+	require.Equal(t, 420*millisecond, link.GetQueueDelay(1500*millisecond))
+	link.ObserveMessage(3 * time.Second)
+	require.Zero(t, link.GetQueueDelay(3*time.Second), "the link has failed in one direction")
+}
+
+func TestRepeatedSaturationLastsLonger(t *testing.T) {
+	var level Level
+	measurePeriod := func(start time.Duration) (period time.Duration) {
+		for level.Update(TargetDelay, start); level.IsSaturated(); level.Update(0, start+period) {
+			period += SampleInterval
+		}
+		return period
+	}
+	require.Equal(t, congestionPeriod, measurePeriod(time.Second))
+	require.Equal(t, 2*congestionPeriod, measurePeriod(3*time.Second))
+	require.Equal(t, congestionPeriod, measurePeriod(time.Minute))
+}
+
+func TestCopiesEndOnlyOnSlowLink(t *testing.T) {
+	allowsCopies := func(latency time.Duration) bool {
+		var meter CopyMeter
+		for range 32 {
+			meter.ObserveTransfer(BulkBytes, latency, 50*millisecond, 0)
+		}
+		return meter.AllowsCopies(BulkBytes, 0)
+	}
+	require.True(t, allowsCopies(70*millisecond))
+	require.False(t, allowsCopies(150*millisecond))
+}

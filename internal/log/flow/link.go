@@ -50,6 +50,8 @@ type Link struct {
 	marks []mark
 	// The peer has answered the ping of pingedAt, at pingAnsweredAt.
 	pingedAt, pingAnsweredAt time.Duration
+	// heardAt is when any message of the peer last arrived.
+	heardAt time.Duration
 	// roundTrip was measured at acknowledgedAt, if hasAnswered.
 	hasAnswered               bool
 	roundTrip, acknowledgedAt time.Duration
@@ -130,6 +132,9 @@ func (l *Link) ObservePingAnswer(sentAt, now time.Duration) {
 	l.pingedAt, l.pingAnsweredAt = sentAt, now
 }
 
+// ObserveMessage takes any message from the peer.
+func (l *Link) ObserveMessage(now time.Duration) { l.heardAt = now }
+
 // DiscardMarks follows an interruption, whose duration is no queue delay.
 func (l *Link) DiscardMarks() { l.marks, l.deliveredBytes = nil, l.markedBytes }
 
@@ -148,6 +153,10 @@ func (l *Link) GetQueueDelay(now time.Duration) (delay time.Duration) {
 	}
 	if overdue := l.getOverdueTime(); IsCurrent(overdue, now-max(l.acknowledgedAt, l.pingAnsweredAt)) {
 		delay = max(delay, overdue)
+	}
+	// A queue in the network delays the pings too. For up to MaxDelay, a peer that is heard but does not answer shows one.
+	if l.hasAnswered && len(l.marks) > 0 && now-l.marks[0].sentAt < MaxDelay {
+		delay = max(delay, l.heardAt-l.marks[0].sentAt-l.base)
 	}
 	return delay
 }

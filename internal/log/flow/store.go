@@ -24,6 +24,8 @@ type StoreLink struct {
 	sampledAt   time.Duration
 	// probedAt is when the newest answered GET with little or no body was sent.
 	probedAt time.Duration
+	// Uploads applies to a member's simultaneous claims of one position.
+	Uploads CopyMeter
 }
 
 // ObserveProbe takes the answer to such a GET.
@@ -37,6 +39,7 @@ func (s *StoreLink) GetOverdueTime(dueAt time.Duration) time.Duration {
 
 // ObserveUpload takes an answered PUT.
 func (s *StoreLink) ObserveUpload(byteCount int, latency, now time.Duration) {
+	s.Uploads.ObserveTransfer(byteCount, latency, s.base, now)
 	switch {
 	case s.base == 0:
 		s.base = latency

@@ -100,7 +100,7 @@ func TestSchedulesConvergeWithoutACommonClock(t *testing.T) {
 					require.Equal(t, uint64(index), next%2)
 					group.position = next
 					group.ObserveOpening(next, now)
-					arrivals[now+entryDelay] = append(arrivals[now+entryDelay], entry{next, ScheduleHint{group.id, interval, group.GetLag()}})
+					arrivals[now+entryDelay] = append(arrivals[now+entryDelay], entry{next, ScheduleHint{GroupID: group.id, Interval: interval, Lag: group.GetLag()}})
 				}
 			}
 		}

@@ -24,6 +24,7 @@ const (
 	// minGroupTimeout, and as many rounds without an entry.
 	minGroupTimeout   = 400 * time.Millisecond
 	timeoutRoundCount = 4
+	marginLifetime    = time.Second
 	// maxDebtRoundCount bounds how many overdue positions a group opens at once.
 	maxDebtRoundCount = 2
 	// lagSmoothing is the inverse weight of one sample in the lag.
@@ -43,11 +44,15 @@ type ScheduleHint struct {
 	Interval time.Duration
 	// Lag is the mean time from a foreign position's due time until the group knows its entry.
 	Lag time.Duration
+	// UploadMargin is how much longer than usual the group's claims may take, because its links are congested.
+	UploadMargin time.Duration
 }
 
 type groupState struct {
 	ScheduleHint
 	seenAt, wroteAt time.Duration
+	// uploadMargin is the highest recent UploadMargin, of marginAt. Small claims overtake the large ones that need it.
+	uploadMargin, marginAt time.Duration
 }
 
 // Schedule divides the log among groups that see each other only through the store.
@@ -104,6 +109,9 @@ func (s *Schedule) ObserveScheduleHint(hint ScheduleHint, hasRecords bool, now t
 	}
 	group := &s.groups[index]
 	group.ScheduleHint, group.seenAt = hint, now
+	if hint.UploadMargin >= group.uploadMargin || now-group.marginAt > marginLifetime {
+		group.uploadMargin, group.marginAt = hint.UploadMargin, now
+	}
 	if !hasRecords {
 		return
 	}
@@ -111,7 +119,8 @@ func (s *Schedule) ObserveScheduleHint(hint ScheduleHint, hasRecords bool, now t
 	if now-s.countedSince > busyWindow {
 		s.writeCount, s.countedSince = 0, now
 	}
-	if s.writeCount++; s.writeCount >= startEntryCount || s.writeCount >= keepEntryCount && hint.Interval > 0 {
+	// Congested groups write few entries, and lose most from a collision.
+	if s.writeCount++; s.writeCount >= startEntryCount || hint.UploadMargin > 0 || s.writeCount >= keepEntryCount && hint.Interval > 0 {
 		s.busyUntil = now + busyPeriod
 	}
 }
@@ -149,6 +158,8 @@ type View struct {
 	NextPosition uint64
 	// ResolveDelay is the latency of a slow PUT.
 	ResolveDelay time.Duration
+	// Margin is how long this member's congested links may delay an entry.
+	Margin time.Duration
 	// IsForeign reports whether a member is outside the group.
 	IsForeign func(memberID uint64) bool
 }
@@ -156,8 +167,13 @@ type View struct {
 // Update drops the groups that have died, stopped writing or joined this one, and assigns the classes.
 func (s *Schedule) Update(view View, now time.Duration) {
 	timeout := max(minGroupTimeout, timeoutRoundCount*view.ResolveDelay) + timeoutRoundCount*time.Duration(len(s.groups))*max(s.interval, view.Interval)
+	// While the log waits for one group's upload, none writes an entry.
+	margin := view.Margin
+	for _, group := range s.groups {
+		margin = max(margin, group.uploadMargin)
+	}
 	s.groups = slices.DeleteFunc(s.groups, func(g groupState) bool {
-		return now-g.seenAt > timeout || now-g.wroteAt > writerTimeout || g.GroupID != view.GroupID && !view.IsForeign(g.GroupID)
+		return now-g.seenAt > timeout+margin || now-g.wroteAt > writerTimeout || g.GroupID != view.GroupID && !view.IsForeign(g.GroupID)
 	})
 	if len(s.groups) > maxGroupCount {
 		s.blockedUntil = now + crowdedPeriod
@@ -179,6 +195,14 @@ func (s *Schedule) Update(view View, now time.Duration) {
 // ComputeDueTime returns when position should open.
 func (s *Schedule) ComputeDueTime(position uint64) time.Duration {
 	return s.anchorAt + time.Duration(position-s.anchorPosition)*s.interval
+}
+
+// GetUploadMargin returns the UploadMargin of the foreign group whose class holds position. To fill it earlier would make that group upload its batches again.
+func (s *Schedule) GetUploadMargin(position uint64) time.Duration {
+	if class := position % s.classCount; class != s.class && class < uint64(len(s.groups)) {
+		return s.groups[class].uploadMargin
+	}
+	return 0
 }
 
 // FindNextPosition returns the first position of this group's class above

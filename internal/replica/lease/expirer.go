@@ -86,6 +86,8 @@ type LogStatus struct {
 	GroupSize int
 	// IsIsolated means that neither the store nor any peer is heard, so clients may not reach this member either.
 	IsIsolated bool
+	// IsGroupCongested means that full links delay the writes of the other members too.
+	IsGroupCongested bool
 }
 
 // Expirer proposes lease expiries and ticks of the lease clock.
