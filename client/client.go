@@ -63,6 +63,9 @@ type Options struct {
 	AttemptTimeout time.Duration
 	// MaxAttempts limits the attempts of one call, the first included.
 	MaxAttempts int
+	// OverloadTimeout, unless zero, is how long a write of 8 KiB or more is repeated after "too many requests".
+	// It shortens the recovery from a burst, but fails a loader that would rather wait (journal/flow-control.md).
+	OverloadTimeout time.Duration
 	// DisableHedging sends each attempt to one member only. That saves up to 5% of the
 	// requests, and lets a paused member delay calls by AttemptTimeout (journal/hedging.md).
 	DisableHedging bool
@@ -82,9 +85,10 @@ type Options struct {
 // the highest revision seen, so use one result for one cluster only.
 func DialOptions(options Options) []grpc.DialOption {
 	retries := retryPolicy{
-		attemptTimeout: cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout),
-		maxAttempts:    cmp.Or(options.MaxAttempts, DefaultMaxAttempts),
-		hedger:         &hedger{isDisabled: options.DisableHedging},
+		attemptTimeout:  cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout),
+		maxAttempts:     cmp.Or(options.MaxAttempts, DefaultMaxAttempts),
+		overloadTimeout: options.OverloadTimeout,
+		hedger:          &hedger{isDisabled: options.DisableHedging},
 	}
 	revisions := cmp.Or(options.Revisions, new(RevisionTracker))
 	config := balancerConfig{ClusterName: options.ClusterName, Zone: options.Zone, ProbeInterval: cmp.Or(max(options.ProbeInterval, 0), DefaultProbeInterval)}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/client"
@@ -70,5 +71,36 @@ func TestLargeWriteIsRepeatedOnlyForAFaultOfItsMember(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestOverloadTimeoutEndsOnlyLargeWrites(t *testing.T) {
+	const overloadTime = 3 * time.Second
+	for name, test := range map[string]struct {
+		timeout       time.Duration
+		valueBytes    int
+		expectedError error
+	}{
+		"large write": {time.Second, 8 << 10, rpctypes.ErrTooManyRequests},
+		"small write": {time.Second, 1, nil},
+		"no timeout":  {0, 8 << 10, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				startTime, header := time.Now(), &pb.ResponseHeader{ClusterId: 1, MemberId: 1, Revision: 1}
+				server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+					if method, _ := grpc.MethodFromServerStream(stream); method != pb.KV_Put_FullMethodName {
+						return stream.SendMsg(header)
+					}
+					if time.Since(startTime) < overloadTime {
+						return rpctypes.ErrGRPCRequestTooManyRequests
+					}
+					return stream.SendMsg(&pb.PutResponse{Header: header})
+				}))
+				etcd := connectInMemory(t, client.Options{OverloadTimeout: test.timeout, MaxAttempts: 100}, []*grpc.Server{server})
+				_, err := etcd.Put(t.Context(), "key", strings.Repeat("v", test.valueBytes))
+				assert.ErrorIs(t, err, test.expectedError)
+			})
+		})
 	}
 }

@@ -35,9 +35,10 @@ const (
 // caller's context did not cause, and after a token error. So once an attempt
 // may have applied, those errors are replaced by ErrGRPCTimeout.
 type retryPolicy struct {
-	attemptTimeout time.Duration
-	maxAttempts    int
-	hedger         *hedger
+	attemptTimeout  time.Duration
+	maxAttempts     int
+	overloadTimeout time.Duration
+	hedger          *hedger
 }
 
 func (p retryPolicy) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) (err error) {
@@ -83,7 +84,7 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	}
 	// unknownCount attempts of a write may have applied, late included.
 	timeout, unknownCount := max(p.attemptTimeout, 2*p.hedger.getLastLatency(kind)), 0
-	for attempt := 1; ; attempt++ {
+	for attempt, startTime := 1, time.Now(); ; attempt++ {
 		backoffStep, avoided := attempt, member
 		if p.hedger.isInOutage(kind) {
 			timeout, backoffStep = max(timeout, outageTimeoutFactor*p.attemptTimeout), attempt+outageAttemptCount
@@ -111,6 +112,10 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		// A token in regular use stays valid only on the members that see that use.
 		if mayHaveApplied && isTokenError(err) && attempt < p.maxAttempts && refreshToken(ctx, conn) {
 			outcome, member = transientRefusal, avoided
+		}
+		if kind == largeWrite && errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) && !mayHaveApplied &&
+			p.overloadTimeout > 0 && time.Since(startTime) >= p.overloadTimeout {
+			return err
 		}
 		if outcome == permanentRefusal || attempt >= p.maxAttempts {
 			// A caller of the proxy logs in again only if it gets the token error.

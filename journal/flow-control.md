@@ -83,6 +83,7 @@ The property allows such groups 20 s.
 
 - **The Go client and the proxy** tripled each large write while the links were full, with a hedge and a retry. They now repeat a write of 8 KiB or more only for an unhealthy member.
   They still retry refusals until the caller's deadline. That uses no peer link, but recovery from a burst took 5 s with the client and 8 s with the proxy, against 2 s with stock clients.
+  The proxy now passes on the refusal of a large write after 2 s: 4 s instead of 7 s, in one run each. The client has that only as an option, because a loader would rather wait.
 - **Restores and checkpoint uploads** have delay-based limits of their own ([checkpoint-uploads.md](checkpoint-uploads.md)). Their effect on the log over slow links is not measured here.
 - **Reconnects.** After all members were killed for 6 s, latency was normal 4-6 s after they were ready, with 7 and 21 members, and no lease was lost.
 

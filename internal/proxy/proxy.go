@@ -32,6 +32,9 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
+// overloadTimeout is how long a member queues a write for congested links, so a caller is refused no sooner than without the proxy.
+const overloadTimeout = 2 * time.Second
+
 const (
 	// maxMessageBytes and maxJSONMessageBytes are the members' limits at their highest setting.
 	maxMessageBytes     = command.MaxRequestBytesLimit + 512<<10
@@ -133,7 +136,9 @@ func (p *proxy) dialMembers(transportCredentials credentials.TransportCredential
 	reconnection := backoff.DefaultConfig
 	reconnection.BaseDelay, reconnection.MaxDelay = maxReconnectDelay/10, maxReconnectDelay
 	return grpc.NewClient("tailrace:///members", append(append(
-		client.DialOptions(client.Options{ClusterName: p.config.ClusterName, Zone: p.config.Zone, ProbeInterval: p.config.ProbeInterval, Revisions: &p.revisions}),
+		client.DialOptions(client.Options{
+			ClusterName: p.config.ClusterName, Zone: p.config.Zone, ProbeInterval: p.config.ProbeInterval, Revisions: &p.revisions, OverloadTimeout: overloadTimeout,
+		}),
 		grpc.WithResolvers(p.members.resolver), grpc.WithTransportCredentials(transportCredentials), grpc.WithChainUnaryInterceptor(forwardQueuedHeader),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithIdleTimeout(0), grpc.WithPerRPCCredentials(&p.tokens),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: pingInterval}),
