@@ -61,9 +61,9 @@ type pace struct {
 	writeCommittedAt     time.Duration
 	// growthRate is in bytes per second.
 	growthRate, meanEntryBytes float64
-	// queueMargin is from flowControl.getMargin.
-	queueMargin time.Duration
-	isCongested bool
+	// queueMargin is from flowControl.getMargin. sharedQueueMargin leaves out this member's own links.
+	queueMargin, sharedQueueMargin time.Duration
+	isCongested                    bool
 	// isStalled means that no claim succeeds. Members that have not yet tried then only look healthier than the others.
 	isStalled bool
 }

@@ -62,9 +62,10 @@ func (l *parentLink) observeRoundTrip(sample time.Duration) {
 }
 
 // isParentLate reports whether the parent's answers take much longer than proposals do within the core, beyond the way to its region.
+// A queue that the parent reports does not count: the followers of this member would move to the link that has it.
 func (t *tree) isParentLate() bool {
 	parent := t.upstream.parent
-	delay := parent.parent.roundTrip
+	delay := parent.parent.roundTrip - t.host.describePace().sharedQueueMargin
 	if t.group.compareDistance(parent) < 0 {
 		delay -= parent.distance.GetRoundTrip()
 	}
