@@ -16,9 +16,8 @@ const maxBacklogBytes = 4 << 20
 type downstream struct {
 	// followers is replaced on each change, because effects refer to it.
 	followers []*peerState
-	// fanOut is from topology.ComputeFanOut.
-	fanOut topology.FanOut
-	totals followerTotals
+	width     topology.Width
+	totals    followerTotals
 
 	// unsent is the next update. It waits until updateAt, if isUpdateScheduled, so that a position costs few messages.
 	unsent            update
@@ -121,7 +120,8 @@ func (t *tree) updateFollowers() {
 	if slices.ContainsFunc(d.followers, hasLeft) {
 		d.followers = slices.DeleteFunc(slices.Clone(d.followers), hasLeft)
 	}
-	d.fanOut = topology.ComputeFanOut(t.host.describePace().growthRate, d.fanOut)
+	pace := t.host.describePace()
+	d.width.Update(pace.growthRate, pace.isStalled, t.now)
 	d.totals = followerTotals{}
 	for _, peer := range d.followers {
 		memberCount := min(peer.follower.report.memberCount, uint64(len(t.group.peers)))
@@ -134,7 +134,9 @@ func (t *tree) updateFollowers() {
 	}
 }
 
-func (t *tree) getFanOut() topology.FanOut { return cmp.Or(t.fixedFanOut, t.downstream.fanOut) }
+func (t *tree) getFanOut() topology.FanOut {
+	return cmp.Or(t.fixedFanOut, t.downstream.width.GetFanOut())
+}
 
 // forwardOpening follows the opening of position, once the pace of this member's next batches is known.
 func (t *tree) forwardOpening(position uint64) {

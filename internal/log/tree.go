@@ -24,7 +24,7 @@ type tree struct {
 	group   *group
 	pool    *batchPool
 	relay   *relay
-	// fixedFanOut, unless zero, replaces downstream.fanOut.
+	// fixedFanOut, unless zero, replaces that of downstream.width.
 	fixedFanOut topology.FanOut
 
 	role       role

@@ -9,14 +9,16 @@ package topology
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 const (
 	// DefaultCoreSize leaves two members in reserve beside the most racers that pay.
 	DefaultCoreSize = 7
 	// A parent uploads the whole log to each follower. The trees narrow once the log grows by more
-	// than maxWideGrowth bytes a second, and widen again below resumeWideGrowth.
+	// than maxWideGrowth bytes a second, and widen once it has stayed below resumeWideGrowth for wideningDelay.
 	maxWideGrowth, resumeWideGrowth = 2e6, 1e6
+	wideningDelay                   = time.Minute
 	// spareFollowerCount lets a parent take over from one that has failed.
 	spareFollowerCount = 2
 	// spareParentCount followers close to a member in the order of IDs, which are mostly leaves, are among its possible parents.
@@ -33,10 +35,27 @@ var (
 	narrowFanOut = FanOut{1, 2}
 )
 
-// ComputeFanOut takes the log's growthRate in bytes per second. All members measure
-// the same one, so they agree without messages. previous is the last result, or zero.
-func ComputeFanOut(growthRate float64, previous FanOut) FanOut {
-	if growthRate > maxWideGrowth || growthRate > resumeWideGrowth && previous == narrowFanOut {
+// Width selects the FanOut from the log's growth. All members measure the same growth, so they
+// agree without messages. The zero value is wide.
+type Width struct {
+	// narrowUntil is 0 while the trees are wide.
+	narrowUntil time.Duration
+}
+
+// Update takes growthRate in bytes per second. A log that isStalled does not grow
+// either, but its backlog then needs the narrow trees most.
+func (w *Width) Update(growthRate float64, isStalled bool, now time.Duration) {
+	switch {
+	case growthRate > maxWideGrowth, w.narrowUntil != 0 && (growthRate > resumeWideGrowth || isStalled):
+		w.narrowUntil = now + wideningDelay
+	case now >= w.narrowUntil:
+		w.narrowUntil = 0
+	}
+}
+
+// GetFanOut returns the result of the last Update.
+func (w *Width) GetFanOut() FanOut {
+	if w.narrowUntil != 0 {
 		return narrowFanOut
 	}
 	return wideFanOut

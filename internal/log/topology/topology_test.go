@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -101,13 +102,20 @@ func TestTreesAreBoundedAcyclicAndCrossZonesOnce(t *testing.T) {
 	}
 }
 
-func TestFanOutHasHysteresis(t *testing.T) {
-	var fanOut FanOut
-	for _, step := range []struct {
+func TestTreesWidenOnlyAfterLastingLowGrowth(t *testing.T) {
+	var width Width
+	var now time.Duration
+	for index, step := range []struct {
+		elapsed    time.Duration
 		growthRate float64
+		isStalled  bool
 		expected   FanOut
-	}{{0, wideFanOut}, {1.5e6, wideFanOut}, {3e6, narrowFanOut}, {1.5e6, narrowFanOut}, {0.5e6, wideFanOut}} {
-		fanOut = ComputeFanOut(step.growthRate, fanOut)
-		require.Equal(t, step.expected, fanOut)
+	}{
+		{0, 0, true, wideFanOut}, {time.Second, 1.5e6, false, wideFanOut}, {time.Second, 3e6, false, narrowFanOut}, {time.Hour, 1.5e6, false, narrowFanOut},
+		{time.Hour, 0, true, narrowFanOut}, {wideningDelay - time.Second, 0.5e6, false, narrowFanOut}, {time.Second, 0.5e6, false, wideFanOut}, {time.Second, 1.5e6, false, wideFanOut},
+	} {
+		now += step.elapsed
+		width.Update(step.growthRate, step.isStalled, now)
+		require.Equal(t, step.expected, width.GetFanOut(), "step %d", index)
 	}
 }
