@@ -121,7 +121,7 @@ func (t *tree) updateFollowers() {
 		d.followers = slices.DeleteFunc(slices.Clone(d.followers), hasLeft)
 	}
 	pace := t.host.describePace()
-	d.width.Update(pace.growthRate, pace.isStalled, t.now)
+	d.width.Update(topology.Load{GrowthRate: pace.growthRate, IsStalled: pace.isStalled, IsSaturated: pace.isGroupSaturated}, t.now)
 	d.totals = followerTotals{}
 	for _, peer := range d.followers {
 		memberCount := min(peer.follower.report.memberCount, uint64(len(t.group.peers)))

@@ -47,7 +47,7 @@ func (p *protocol) describePace() pace {
 		highestOpen: p.opener.highestOpen, nextOpenAt: p.opener.pacedUntil, interval: p.budget.plan.Interval, probeSlowdown: p.budget.plan.ProbeSlowdown,
 		putP5: p.health.putLatency.p5, putHedgeDelay: p.health.putLatency.getHedgeDelay(), writeCommittedAt: p.writes.committedAt,
 		growthRate: p.growth.bytesPerSecond, meanEntryBytes: p.growth.meanEntryBytes, queueMargin: p.flow.getMargin(), isCongested: p.flow.own.IsCongested(),
-		sharedQueueMargin: p.flow.shared.GetMargin(), isStalled: p.isPrefixOverdue(0),
+		sharedQueueMargin: p.flow.shared.GetMargin(), isGroupSaturated: p.flow.shared.IsSaturated(), isStalled: p.isPrefixOverdue(0),
 	}
 }
 

@@ -63,7 +63,7 @@ type pace struct {
 	growthRate, meanEntryBytes float64
 	// queueMargin is from flowControl.getMargin. sharedQueueMargin leaves out this member's own links.
 	queueMargin, sharedQueueMargin time.Duration
-	isCongested                    bool
+	isCongested, isGroupSaturated  bool
 	// isStalled means that no claim succeeds. Members that have not yet tried then only look healthier than the others.
 	isStalled bool
 }

@@ -15,10 +15,10 @@ import (
 const (
 	// DefaultCoreSize leaves two members in reserve beside the most racers that pay.
 	DefaultCoreSize = 7
-	// A parent uploads the whole log to each follower. The trees narrow once the log grows by more
-	// than maxWideGrowth bytes a second, and widen once it has stayed below resumeWideGrowth for wideningDelay.
-	maxWideGrowth, resumeWideGrowth = 2e6, 1e6
-	wideningDelay                   = time.Minute
+	// A parent uploads the whole log to each follower. The trees narrow once the log grows by more than maxWideGrowth bytes
+	// a second, or by minNarrowGrowth on saturated links. They widen after wideningDelay at half of the growth that narrowed them.
+	maxWideGrowth, minNarrowGrowth = 2e6, 100e3
+	wideningDelay                  = time.Minute
 	// spareFollowerCount lets a parent take over from one that has failed.
 	spareFollowerCount = 2
 	// spareParentCount followers close to a member in the order of IDs, which are mostly leaves, are among its possible parents.
@@ -35,27 +35,37 @@ var (
 	narrowFanOut = FanOut{1, 2}
 )
 
-// Width selects the FanOut from the log's growth. All members measure the same growth, so they
-// agree without messages. The zero value is wide.
-type Width struct {
-	// narrowUntil is 0 while the trees are wide.
-	narrowUntil time.Duration
+// Load is what the members of a group measure alike, so that they agree on a Width without messages of its own.
+type Load struct {
+	// GrowthRate is the log's, in bytes per second.
+	GrowthRate float64
+	// IsStalled means that no claim succeeds, and IsSaturated that the group's links limit GrowthRate.
+	IsStalled, IsSaturated bool
 }
 
-// Update takes growthRate in bytes per second. A log that isStalled does not grow
-// either, but its backlog then needs the narrow trees most.
-func (w *Width) Update(growthRate float64, isStalled bool, now time.Duration) {
-	switch {
-	case growthRate > maxWideGrowth, w.narrowUntil != 0 && (growthRate > resumeWideGrowth || isStalled):
+// Width selects the FanOut. The zero value is wide.
+type Width struct {
+	// The trees are narrow while resumeGrowth is positive, which it is until narrowUntil.
+	resumeGrowth float64
+	narrowUntil  time.Duration
+}
+
+// Update also narrows the trees below maxWideGrowth if they fill the links, because the log could then never grow that fast.
+// A stalled log does not grow either, but its backlog needs the narrow trees most.
+func (w *Width) Update(load Load, now time.Duration) {
+	if w.resumeGrowth == 0 && (load.GrowthRate > maxWideGrowth || load.IsSaturated && load.GrowthRate > minNarrowGrowth) {
+		w.resumeGrowth = min(load.GrowthRate, maxWideGrowth) / 2
+	}
+	if load.GrowthRate > w.resumeGrowth || load.IsStalled || load.IsSaturated {
 		w.narrowUntil = now + wideningDelay
-	case now >= w.narrowUntil:
-		w.narrowUntil = 0
+	} else if now >= w.narrowUntil {
+		w.resumeGrowth = 0
 	}
 }
 
 // GetFanOut returns the result of the last Update.
 func (w *Width) GetFanOut() FanOut {
-	if w.narrowUntil != 0 {
+	if w.resumeGrowth > 0 {
 		return narrowFanOut
 	}
 	return wideFanOut

@@ -106,16 +106,23 @@ func TestTreesWidenOnlyAfterLastingLowGrowth(t *testing.T) {
 	var width Width
 	var now time.Duration
 	for index, step := range []struct {
-		elapsed    time.Duration
-		growthRate float64
-		isStalled  bool
-		expected   FanOut
+		elapsed  time.Duration
+		load     Load
+		expected FanOut
 	}{
-		{0, 0, true, wideFanOut}, {time.Second, 1.5e6, false, wideFanOut}, {time.Second, 3e6, false, narrowFanOut}, {time.Hour, 1.5e6, false, narrowFanOut},
-		{time.Hour, 0, true, narrowFanOut}, {wideningDelay - time.Second, 0.5e6, false, narrowFanOut}, {time.Second, 0.5e6, false, wideFanOut}, {time.Second, 1.5e6, false, wideFanOut},
+		{0, Load{IsStalled: true, IsSaturated: true}, wideFanOut},
+		{time.Second, Load{GrowthRate: 1.5e6}, wideFanOut},
+		{time.Second, Load{GrowthRate: 9e6}, narrowFanOut},
+		{time.Hour, Load{GrowthRate: 1.5e6}, narrowFanOut},
+		{time.Hour, Load{IsStalled: true}, narrowFanOut},
+		{wideningDelay - time.Second, Load{GrowthRate: 0.5e6}, narrowFanOut},
+		{time.Second, Load{GrowthRate: 0.5e6}, wideFanOut},
+		{time.Second, Load{GrowthRate: 0.8e6, IsSaturated: true}, narrowFanOut},
+		{time.Hour, Load{GrowthRate: 0.5e6}, narrowFanOut},
+		{wideningDelay, Load{GrowthRate: 0.3e6}, wideFanOut},
 	} {
 		now += step.elapsed
-		width.Update(step.growthRate, step.isStalled, now)
+		width.Update(step.load, now)
 		require.Equal(t, step.expected, width.GetFanOut(), "step %d", index)
 	}
 }
