@@ -23,7 +23,6 @@ func (r *overloadRun) countParentChanges(secondIndex int) (count int) {
 func TestFollowersKeepTheirParentsOnSaturatedLinks(t *testing.T) {
 	t.Parallel()
 	r := runOverload(t, 1, overloadScenario{21, 20 * simlink.Mbps, 1.2e6}, noTrigger, 20*time.Second)
-	t.Log(r.formatSeconds(), r.countParentChanges(14))
 	require.LessOrEqual(t, r.countParentChanges(14), 2)
 }
 
@@ -31,6 +30,5 @@ func TestFollowersKeepTheirParentsOnSaturatedLinks(t *testing.T) {
 func TestSaturatedLinksNarrowTheTrees(t *testing.T) {
 	t.Parallel()
 	r := runOverload(t, 1, overloadScenario{35, 20 * simlink.Mbps, 0.4e6}, noTrigger, 15*time.Second)
-	t.Log(r.formatSeconds())
 	require.Less(t, computePercentile(r.seconds[len(r.seconds)-1].latencies, 99), 300.0, r.formatSeconds())
 }

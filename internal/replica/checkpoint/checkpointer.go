@@ -207,7 +207,8 @@ func (c *Checkpointer) isDue(current catalog.Catalog) bool {
 
 // getRank orders the members for the next checkpoint. The parent's author is
 // first, because only its files match the parent's. The newest one's author is
-// last, so that the two checkpoints come from different disks.
+// last, so that the two checkpoints come from different disks. Otherwise higher
+// IDs precede: the log's core and parents have the lowest, and need their links.
 func (c *Checkpointer) getRank(current catalog.Catalog) int {
 	parentAuthorID, newestAuthorID := current.GetFallback().AuthorID, current.GetNewest().AuthorID
 	getPriority := func(memberID uint64) int {
@@ -222,7 +223,7 @@ func (c *Checkpointer) getRank(current catalog.Catalog) int {
 	rank, ownPriority := 0, getPriority(c.config.MemberID)
 	peerIDs := c.config.GetPeerIDs()
 	for _, peerID := range peerIDs {
-		if priority := getPriority(peerID); priority < ownPriority || (priority == ownPriority && peerID < c.config.MemberID) {
+		if priority := getPriority(peerID); priority < ownPriority || (priority == ownPriority && peerID > c.config.MemberID) {
 			rank++
 		}
 	}

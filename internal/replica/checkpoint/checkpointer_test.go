@@ -123,9 +123,9 @@ func TestDivergentStateIsNeverVerified(t *testing.T) {
 
 func TestDamagedLocalFileIsNotUploaded(t *testing.T) {
 	runCluster(t, 1, 2, func(ctx context.Context, cluster *testCluster) {
-		cluster.members[0].validationErr = errors.New("block checksum mismatch")
-		assert.EqualValues(t, 2, cluster.addCheckpoints(ctx, 1).AuthorID)
-		assert.ErrorIs(t, cluster.members[0].runErr, ErrLocalDamage)
+		cluster.members[1].validationErr = errors.New("block checksum mismatch")
+		assert.EqualValues(t, 1, cluster.addCheckpoints(ctx, 1).AuthorID)
+		assert.ErrorIs(t, cluster.members[1].runErr, ErrLocalDamage)
 	})
 }
 
