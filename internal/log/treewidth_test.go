@@ -12,18 +12,19 @@ import (
 
 var noTrigger = overloadTrigger{"none", func(context.Context, *overloadRun) {}}
 
-// countParentChanges counts those from the end of one second to the end of the run.
-func (r *overloadRun) countParentChanges(secondIndex int) (count int) {
-	for index, status := range r.seconds[len(r.seconds)-1].statuses {
-		count += int(status.ParentChangeCount - r.seconds[secondIndex].statuses[index].ParentChangeCount)
+// They would move to the parent's own link, which has the queue.
+func TestQueueOfTheParentSendsNoFollowerAway(t *testing.T) {
+	const followerID = 10
+	for parentDelay, expected := range map[time.Duration]parentState{0: parentDegraded, 50 * time.Millisecond: parentHealthy} {
+		p := newFollower(t)
+		p.setPeers([]Peer{{ID: testParentID}, {ID: followerID}})
+		p.tree.upstream.parent.parent.roundTrip = 30 * time.Millisecond
+		p.receive(testParentID, queueReport{memberDelay: parentDelay})
+		p.flow.update(0)
+		p.effects.unicasts = nil
+		p.receive(followerID, followerReport{isAttached: true})
+		require.Equal(t, expected, p.effects.unicasts[0].message.(parentReport).state, "the parent reports a queue of %v", parentDelay)
 	}
-	return count
-}
-
-func TestFollowersKeepTheirParentsOnSaturatedLinks(t *testing.T) {
-	t.Parallel()
-	r := runOverload(t, 1, overloadScenario{21, 20 * simlink.Mbps, 1.2e6}, noTrigger, 20*time.Second)
-	require.LessOrEqual(t, r.countParentChanges(14), 2)
 }
 
 // Wide trees would keep the log below the growth from which they narrow on free links.
