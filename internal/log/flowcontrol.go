@@ -336,6 +336,7 @@ func (p *protocol) hasRoomForCopies() bool {
 }
 
 // isSaturatedAlone reports whether this member's links are full, and a peer with free ones can claim instead.
+// Followers would join the core to replace it, which adds to the load.
 func (p *protocol) isSaturatedAlone() bool {
-	return p.flow.own.IsSaturated() && !p.flow.shared.IsSaturated() && p.group.hasClaimingPeer()
+	return p.flow.own.IsSaturated() && !p.flow.shared.IsSaturated() && p.group.hasClaimingPeer() && p.budget.snapshot.FollowerCount == 0
 }

@@ -62,7 +62,9 @@ func (p *protocol) updateCore() {
 	p.updatePlan()
 	isThrottledAlone := p.budget.plan.IsThrottledAlone(p.health.slowdown)
 	if p.now >= p.group.nextHeartbeatAt {
-		p.group.updateStragglerStatus(&p.health.roundTrip, p.growth.hasLargeEntries(), p.hasLoad(), p.flow.own.IsCongested())
+		// Followers replace a straggler, which would add to a congestion.
+		hasFollowers := p.budget.snapshot.FollowerCount > 0
+		p.group.updateStragglerStatus(&p.health.roundTrip, p.growth.hasLargeEntries(), p.hasLoad() && (!hasFollowers || !p.flow.shared.IsCongested()), !hasFollowers && p.flow.own.IsCongested())
 		if isThrottledAlone {
 			// The member sends too few requests to learn from them that throttling has ended.
 			p.health.slowdown *= idleSlowdownDecay

@@ -100,8 +100,10 @@ func (w *Window) Adjust(sample Sample, now time.Duration) {
 	committedBytes := float64(w.committedBytes)
 	w.rate += (committedBytes/elapsed.Seconds() - w.rate) * roundCount / 2
 	w.committedBytes, w.adjustedAt = 0, now
-	// A record that is larger than the window confirms no more than the window.
-	committedBytes = min(committedBytes, float64(w.GetSize()))
+	if sample.Links.HadQueue() {
+		// A record that is larger than the window confirms no more than the window.
+		committedBytes = min(committedBytes, float64(w.GetSize()))
+	}
 
 	initialSize := float64(initialClusterBytes / sample.MemberCount)
 	if sample.Links.IsCongested() {
