@@ -61,8 +61,7 @@ func (g *Gateway) encodeResponse(ctx context.Context, t *transfer, response any,
 				return err
 			}
 		}
-		text, err = protojson.MarshalOptions{UseProtoNames: true}.Marshal(message)
-		text = removeSpaces(text)
+		text, err = encodeMessage(message, byteCount)
 		return err
 	})
 	return text, err
