@@ -1,9 +1,11 @@
 package api
 
 import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nilvane/tailrace/internal/api/wire"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -20,6 +22,9 @@ type codec struct{}
 func (codec) AppendSmall(buffer []byte, value any) ([]byte, bool) {
 	if message, ok := value.(*watchMessage); ok {
 		return message.response.AppendSmall(buffer, &message.header)
+	}
+	if response, ok := value.(*pb.RangeResponse); ok {
+		return wire.AppendRangeResponse(buffer, response)
 	}
 	message := value.(proto.Message)
 	if proto.Size(message) > cap(buffer)-len(buffer) {
@@ -53,6 +58,9 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (codec) Decode(data []byte, value any) error {
+	if request, ok := value.(*pb.RangeRequest); ok && wire.DecodeKeyRequest(data, request) {
+		return nil
+	}
 	// Unknown fields would otherwise reach the log without a size check.
 	options := proto.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxMessageDepth}
 	return options.Unmarshal(data, value.(proto.Message))

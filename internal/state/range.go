@@ -35,7 +35,8 @@ type query struct {
 // RangeBuffer is reusable memory for the response to a range of one key.
 type RangeBuffer struct {
 	rangeResponse
-	read mvcc.ReadBuffer
+	query query
+	read  mvcc.ReadBuffer
 }
 
 // rangeResponse holds the parts of a response in one allocation.

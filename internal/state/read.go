@@ -95,7 +95,13 @@ func (m *Machine) RangeInto(buffer *RangeBuffer, identity auth.Identity, request
 		return nil, err
 	}
 	defer view.Close()
-	q := query{reader: view, budget: responseBudget{limit: cmp.Or(maxBytes, math.MaxInt64), keyLimit: noKeyLimit}, rangeBuffer: buffer}
+	var q *query
+	if buffer != nil {
+		q = &buffer.query
+	} else {
+		q = new(query)
+	}
+	*q = query{reader: view, budget: responseBudget{limit: cmp.Or(maxBytes, math.MaxInt64), keyLimit: noKeyLimit}, rangeBuffer: buffer}
 	return q.readRange(request)
 }
 

@@ -6,6 +6,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/nilvane/tailrace/internal/api/wire"
 )
 
 // invalidWatchID marks a refused create request, and a progress response for the whole stream.
@@ -85,16 +87,13 @@ func (r *Response) appendEnvelope(buffer []byte, header *pb.ResponseHeader) []by
 	if r.part.continues {
 		return buffer
 	}
-	envelope := append(protowire.AppendTag(buffer, 1, protowire.BytesType), 0)
-	headerOffset := len(envelope)
-	envelope = appendVarintFields(envelope, 1, header.ClusterId, header.MemberId, uint64(header.Revision), header.RaftTerm)
-	envelope[headerOffset-1] = byte(len(envelope) - headerOffset) // The header has at most 44 bytes, so its length is a one-byte varint.
-	envelope = appendVarintFields(envelope, 2,
+	envelope := wire.AppendHeader(buffer, header)
+	envelope = wire.AppendVarintFields(envelope, 2,
 		uint64(r.watchID), protowire.EncodeBool(r.created), protowire.EncodeBool(r.canceled), uint64(r.compactRevision))
 	if r.cancelReason != "" {
 		envelope = protowire.AppendString(protowire.AppendTag(envelope, 6, protowire.BytesType), r.cancelReason)
 	}
-	return appendVarintFields(envelope, 7, protowire.EncodeBool(r.fragment))
+	return wire.AppendVarintFields(envelope, 7, protowire.EncodeBool(r.fragment))
 }
 
 // countFragmentEvents returns how many leading events fit in a response of maxBytes; at least one.
@@ -107,15 +106,4 @@ func countFragmentEvents(events mem.BufferSlice, maxBytes int) int {
 		}
 	}
 	return len(events)
-}
-
-// appendVarintFields appends the non-zero values as consecutive fields, starting at firstNumber.
-func appendVarintFields(buffer []byte, firstNumber protowire.Number, values ...uint64) []byte {
-	for index, value := range values {
-		if value != 0 {
-			buffer = protowire.AppendTag(buffer, firstNumber+protowire.Number(index), protowire.VarintType)
-			buffer = protowire.AppendVarint(buffer, value)
-		}
-	}
-	return buffer
 }

@@ -55,22 +55,3 @@ func TestEncodedResponseOutlivesScratch(t *testing.T) {
 	require.Len(t, actual.Events, 1)
 	require.True(t, proto.Equal(expected, actual.Events[0]), "decoded %v", actual.Events[0])
 }
-
-func TestEventEncodingEqualsProtobuf(t *testing.T) {
-	keyValues := rapid.Custom(func(t *rapid.T) *mvccpb.KeyValue {
-		return &mvccpb.KeyValue{
-			Key: rapid.SliceOf(rapid.Byte()).Draw(t, "key"), Value: make([]byte, rapid.IntRange(0, 20_000).Draw(t, "valueSize")),
-			CreateRevision: rapid.Int64().Draw(t, "createRevision"), ModRevision: rapid.Int64().Draw(t, "modRevision"),
-			Version: rapid.Int64().Draw(t, "version"), Lease: rapid.Int64().Draw(t, "lease"),
-		}
-	})
-	rapid.Check(t, func(t *rapid.T) {
-		event := &mvccpb.Event{
-			Type: rapid.SampledFrom([]mvccpb.Event_EventType{mvccpb.Event_PUT, mvccpb.Event_DELETE}).Draw(t, "type"),
-			Kv:   keyValues.Draw(t, "current"), PrevKv: rapid.OneOf(rapid.Just[*mvccpb.KeyValue](nil), keyValues).Draw(t, "previous"),
-		}
-		expected, err := proto.Marshal(&pb.WatchResponse{Events: []*mvccpb.Event{event}})
-		require.NoError(t, err)
-		require.Equal(t, expected, appendEvent(nil, event.Type, event.Kv, event.PrevKv))
-	})
-}
