@@ -2,8 +2,8 @@
 //
 // The apply goroutine passes each committed batch to the Hub and returns at once. One dispatcher
 // goroutine matches the batch against an index of key ranges, records in each affected watcher the
-// revisions that it has yet to receive, and appends the batch to a window of recent events. Each
-// stream's goroutine then reads its watchers' events from that window or, if they are older, from
+// revisions that it has yet to receive, and appends the batch to a window of recent events. A round
+// of each stream then reads its watchers' events from that window or, if they are older, from
 // the store's history. Live, resuming and slow watchers therefore all take the same path.
 package watch
 
@@ -147,14 +147,12 @@ func (h *Hub) runDispatcher() {
 			return change.Kv.ModRevision <= dispatchedRevision
 		})
 		if changes = h.skipGap(changes); len(changes) > 0 {
-			for _, s := range h.dispatch(newSegment(newEntries(changes), estimateSize(changes))) {
-				wakeup.Notify(s.wakeup)
-			}
+			startFanOut(h.dispatch(newSegment(newEntries(changes), estimateSize(changes))))
 		}
 	}
 }
 
-// dispatch marks the watchers of batch, publishes the next window and returns the streams to wake.
+// dispatch marks the watchers of batch, publishes the next window and returns the streams that need a round.
 func (h *Hub) dispatch(batch *segment) (streams []*stream) {
 	keyOrder := batch.getKeyOrder()
 	h.indexMutex.Lock()

@@ -1,6 +1,10 @@
 package watch
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/nilvane/tailrace/internal/base/cacheline"
+)
 
 // intervalNode is a node of a treap that is ordered by key range and augmented with the greatest
 // range end of each subtree. Random priorities balance it whatever ranges the clients choose.
@@ -99,6 +103,7 @@ func (n *intervalNode) visitMatching(events []keyedEvent, visit func(*group, []k
 		if events = selectBeforeEnd(events, n.subtreeEnd); len(events) == 0 {
 			return
 		}
+		cacheline.PrefetchObject(n.right)
 		n.left.visitMatching(events, visit)
 		events = events[countBelow(events, n.keys.start):]
 		if len(events) > 0 && isBeforeEnd(events[0].key, n.keys.end) {

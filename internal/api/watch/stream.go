@@ -30,7 +30,7 @@ const watcherBytes = 384
 var errNoMemory = status.Error(codes.Unavailable,
 	"tailrace: this connection has used its share of the member's memory for watches; use more members, or raise --memory-mib")
 
-// Connection is the client's side of a stream. Serve calls its functions from its own goroutine.
+// Connection is the client's side of a stream. The calls of its functions do not overlap, and end before Serve returns.
 type Connection struct {
 	// Requests carries the client's requests. Events continue after it is closed.
 	Requests <-chan *pb.WatchRequest
@@ -57,12 +57,13 @@ type Connection struct {
 	refusesLargeRevisions bool
 }
 
-// stream is the set of watchers of one Connection. One goroutine handles its requests and sends all
+// stream is the set of watchers of one Connection. The holder of turn handles its requests and sends all
 // of its responses, which orders each watcher's events after `created` and before `canceled`.
 type stream struct {
 	hub        *Hub
 	connection Connection
 	client     *budget.Client
+	ctx        context.Context
 	// owner is set before the first watcher enters the index, and then never changes.
 	owner *Owner
 
@@ -73,6 +74,14 @@ type stream struct {
 	wakeup chan struct{}
 	// wakeupRevision is the last batch for which the dispatcher, its only user, woke the stream.
 	wakeupRevision int64
+
+	// turn guards the remaining fields. The stream's goroutine holds it except while it waits, and keeps it when it ends.
+	// A fanOut may take it for one round.
+	turn sync.Mutex
+	// failure is the error of such a round, which ends the stream.
+	failure error
+	// skippedBatchCount is the number of further batches that a fanOut leaves to the stream's goroutine.
+	skippedBatchCount int
 
 	watchers map[int64]*watcher
 	nextID   int64
@@ -101,10 +110,12 @@ func (h *Hub) Serve(ctx context.Context, connection Connection) error {
 		hub:        h,
 		connection: connection,
 		client:     budget.GetClient(ctx),
+		ctx:        ctx,
 		wakeup:     make(chan struct{}, 1),
 		watchers:   make(map[int64]*watcher),
 		collector:  collector{hub: h},
 	}
+	s.turn.Lock()
 	h.streamCount.Add(1)
 	defer s.close()
 	err := s.run(ctx)
@@ -112,32 +123,40 @@ func (h *Hub) Serve(ctx context.Context, connection Connection) error {
 	return err
 }
 
-func (s *stream) run(ctx context.Context) error {
-	for {
-		err := s.followKeyPeriod()
-		if err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case request, isOpen := <-s.connection.Requests:
-			if !isOpen {
-				s.connection.Requests = nil
-			}
-			err = s.handleRequest(request)
-		case <-s.wakeup:
-		case <-s.progress.nextWindow:
-		case <-s.progress.ticks:
-			s.progress.isPeriodElapsed = true
+func (s *stream) run(ctx context.Context) (err error) {
+	for err == nil {
+		if err = s.followKeyPeriod(); err == nil {
+			err = s.waitForWork(ctx)
 		}
 		if err == nil {
 			err = s.deliverRound(ctx)
 		}
-		if err != nil {
-			return err
-		}
 	}
+	return err
+}
+
+// waitForWork releases turn until a round may be needed. It handles the request, if any, that has ended the wait.
+func (s *stream) waitForWork(ctx context.Context) (err error) {
+	var request *pb.WatchRequest
+	requests, nextWindow, ticks := s.connection.Requests, s.progress.nextWindow, s.progress.ticks
+	isOpen, hasTick := true, false
+	s.turn.Unlock()
+	select {
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case request, isOpen = <-requests:
+	case <-s.wakeup:
+	case <-nextWindow:
+	case _, hasTick = <-ticks:
+	}
+	s.turn.Lock()
+	if err = cmp.Or(s.failure, err); err != nil {
+		return err
+	}
+	if s.progress.isPeriodElapsed = hasTick; !isOpen {
+		s.connection.Requests = nil
+	}
+	return s.handleRequest(request)
 }
 
 func (s *stream) close() {

@@ -23,9 +23,9 @@ type watcher struct {
 	indexInGroup  int          // guarded by Hub.indexMutex
 	pending       revisionSpan // guarded by stream.mutex
 	options       watcherOptions
-	// minResumeRevision is at most the revision at which clientv3 would resume. It belongs to the stream's goroutine.
+	// minResumeRevision is at most the revision at which clientv3 would resume. stream.turn guards it.
 	minResumeRevision int64
-	// isStopped and hasSentEvents belong to the stream's goroutine.
+	// stream.turn guards isStopped and hasSentEvents.
 	isStopped bool
 	// hasSentEvents suppresses the next periodic progress response.
 	hasSentEvents bool
