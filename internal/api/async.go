@@ -216,7 +216,7 @@ func (c asyncCall) resumeAfter(pending replica.Pending, next continuation) {
 			w.batches = map[replica.Pending]*callBatch{}
 		}
 		// If pending has already ended, this batch runs at once.
-		batch = &callBatch{calls: make([]continuation, 0, w.previousLength), createdAt: time.Now(), latency: &w.latency}
+		batch = &callBatch{calls: make([]continuation, 0, w.previousLength), createdAt: time.Now(), latency: &w.latency, transport: c.server.grpc}
 		w.stall.startWait(batch.createdAt)
 		w.batches[pending] = batch
 		go w.runBatch(c.server.abortCtx, c.server.admission, pending, batch)
@@ -258,6 +258,7 @@ type callBatch struct {
 	err       error
 	stages    replica.Stages
 	hasStages bool
+	transport *transport.Server
 
 	// latency gets the time from createdAt until each worker ends.
 	latency            *admission.DecayingMean
@@ -271,7 +272,9 @@ type callBatch struct {
 func (b *callBatch) runWorker() {
 	scheduler.GrowStack()
 	for index := b.nextIndex.Add(1) - 1; index < int64(len(b.calls)); index = b.nextIndex.Add(1) - 1 {
-		b.addWorkerIfNeeded()
+		if b.addWorkerIfNeeded(); index%prefetchCallCount == 0 {
+			prefetchCalls(b.calls[index:min(index+prefetchCallCount, int64(len(b.calls)))])
+		}
 		if call, isTraced := b.calls[index].(tracedCall); isTraced && b.hasStages {
 			call.traceStages(&b.stages, b.releasedAt)
 		}
@@ -279,6 +282,9 @@ func (b *callBatch) runWorker() {
 	}
 	now := time.Now()
 	b.latency.Add(now, now.Sub(b.createdAt), 1)
+	if _, isRead := b.calls[0].(*asyncRead); isRead {
+		b.transport.FlushDeferred()
+	}
 }
 
 func (b *callBatch) addWorkerIfNeeded() {

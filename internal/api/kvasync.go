@@ -160,13 +160,14 @@ func (r *asyncRead) prepareAndExecute(ctx context.Context) (response, error) {
 func (r *asyncRead) answer(identity auth.Identity) {
 	if r.isSingleKey() && r.server.state.Store().MayFetchValue(r.rangeRequest.Key, r.rangeRequest.Revision) {
 		// Reservations for the wait would limit such reads to a few hundred at once.
-		go r.readAndFinish(identity)
+		go r.readAndFinish(identity, false)
 	} else {
-		r.readAndFinish(identity)
+		r.readAndFinish(identity, r.hasPassedBarrier)
 	}
 }
 
-func (r *asyncRead) readAndFinish(identity auth.Identity) {
+// readAndFinish leaves the write of a small response to callBatch.runWorker if isOnWorker is set.
+func (r *asyncRead) readAndFinish(identity auth.Identity, isOnWorker bool) {
 	if r.isSingleKey() && r.server.canReadWithoutReservation(r.Context, r.rangeRequest.Key) {
 		var buffer *state.RangeBuffer
 		if r.transport != nil { // It encodes the response before finish returns.
@@ -175,7 +176,9 @@ func (r *asyncRead) readAndFinish(identity auth.Identity) {
 		}
 		result, err := r.server.state.RangeInto(buffer, identity, r.rangeRequest, smallResponseBytes)
 		if !errors.Is(err, state.ErrResponseTooLarge) && (r.hasPassedBarrier || !mayResultFromLag(err)) {
-			r.server.chargeRead(r.Context, result)
+			if r.server.chargeRead(r.Context, result); isOnWorker && r.transport != nil {
+				r.transport.DeferFlush()
+			}
 			r.finish(result, err)
 			return
 		}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/base/cacheline"
 )
 
 // Call is one RPC and its context. The context ends at the client's deadline,
@@ -29,9 +30,9 @@ type Call struct {
 	id           uint32
 	usesGzip     bool
 	hasMoreInput bool
-	// afterWrite and allowsDelay belong to the handler.
-	afterWrite  func(finishedAt time.Time)
-	allowsDelay bool
+	// These belong to the handler.
+	allowsDelay, defersFlush bool
+	afterWrite               func(finishedAt time.Time)
 
 	// conn.mutex guards the remaining fields; the atomic ones only for writing.
 	isInputEnded   bool
@@ -143,6 +144,9 @@ func (c *Call) Decode(message any) error {
 	return c.decodeMessage(request, message)
 }
 
+// PrefetchConnection starts to load the state that Finish uses into the processor's cache.
+func (c *Call) PrefetchConnection() { cacheline.PrefetchObject(c.conn) }
+
 // HasMoreInput reports whether other frames wait for the AsyncHandler to return.
 func (c *Call) HasMoreInput() bool { return c.hasMoreInput }
 
@@ -153,6 +157,10 @@ func (c *Call) AfterWrite(observe func(finishedAt time.Time)) { c.afterWrite = o
 // AllowDelay lets the response wait for up to maxSpacingDelay while the
 // server is busy, so that it shares a write with other messages.
 func (c *Call) AllowDelay() { c.allowsDelay = true }
+
+// DeferFlush makes Finish wake no goroutine for the write, because its caller is about to call
+// Server.FlushDeferred. If that is late, a timer makes the write after spacingTolerance.
+func (c *Call) DeferFlush() { c.defersFlush = true }
 
 // Finish ends the call with err or, if that is nil, with response. It is called
 // once, from any goroutine, and never waits for the client.
@@ -166,7 +174,7 @@ func (c *Call) Finish(response any, err error) {
 		message, err = encodeMessage(conn.server.config.Codec, response)
 	}
 	conn.mutex.Lock()
-	defer conn.unlockAndScheduleFlush()
+	defer conn.unlockAndQueueFlush(c.defersFlush)
 	if message.head != nil {
 		conn.writeMessage(c, message)
 		if observe := c.afterWrite; observe != nil && conn.output != nil {

@@ -28,7 +28,10 @@ func (c *connection) unlockAndFlush() {
 }
 
 // unlockAndScheduleFlush leaves the write to another goroutine.
-func (c *connection) unlockAndScheduleFlush() {
+func (c *connection) unlockAndScheduleFlush() { c.unlockAndQueueFlush(false) }
+
+// unlockAndQueueFlush takes the argument of flushQueue.push.
+func (c *connection) unlockAndQueueFlush(isDeferred bool) {
 	priority := c.getFlushPriority()
 	needsEntry := !c.isFlushing && !c.isReading && c.needsFlush() && priority > c.queuedPriority.Load()
 	if needsEntry {
@@ -36,9 +39,12 @@ func (c *connection) unlockAndScheduleFlush() {
 	}
 	c.mutex.Unlock()
 	if needsEntry {
-		c.server.flushes.push(c, priority)
+		c.server.flushes.push(c, priority, isDeferred)
 	}
 }
+
+// FlushDeferred writes the responses of the calls with DeferFlush, and others that are due. It never waits for a client.
+func (s *Server) FlushDeferred() { s.flushes.runFlusherIfIdle() }
 
 // flushQueued locks mutex, and makes the write of an entry of the flushQueue.
 func (c *connection) flushQueued() {

@@ -39,7 +39,7 @@ type flushQueue struct {
 	urgent, spaced flushList
 	flusherCount   int
 	nextWriteAt    time.Time
-	// hasTimer is set while a timer will start a flusher for the spaced entries.
+	// hasTimer is set while a timer will start a flusher for the spaced and deferred entries.
 	hasTimer bool
 }
 
@@ -73,7 +73,8 @@ func (l *flushList) dropFirst() {
 	}
 }
 
-func (q *flushQueue) push(c *connection, priority flushPriority) {
+// push with isDeferred leaves the entry to the timer, unless a flusher or runFlusherIfIdle takes it before.
+func (q *flushQueue) push(c *connection, priority flushPriority, isDeferred bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	list := &q.spaced
@@ -81,18 +82,42 @@ func (q *flushQueue) push(c *connection, priority flushPriority) {
 		list = &q.urgent
 	}
 	list.entries = append(list.entries, flushEntry{c, time.Now()})
-	if q.flusherCount == 0 && (priority == priorityUrgent || !q.hasTimer) {
+	switch {
+	case q.flusherCount > 0:
+	case isDeferred:
+		q.startTimer()
+	case priority == priorityUrgent || !q.hasTimer:
 		q.startFlusher()
 	}
 }
 
 func (q *flushQueue) startFlusher() {
 	q.flusherCount++
-	go func() {
-		for c := q.takeNext(); c != nil; c = q.takeNext() {
-			c.flushQueued()
-		}
-	}()
+	go q.runFlusher()
+}
+
+func (q *flushQueue) runFlusher() {
+	for c := q.takeNext(); c != nil; c = q.takeNext() {
+		c.flushQueued()
+	}
+}
+
+// runFlusherIfIdle locks mutex. It makes the calling goroutine the flusher, unless there is one.
+func (q *flushQueue) runFlusherIfIdle() {
+	q.mutex.Lock()
+	isIdle := q.flusherCount == 0
+	q.flusherCount = max(q.flusherCount, 1)
+	q.mutex.Unlock()
+	if isIdle {
+		q.runFlusher()
+	}
+}
+
+func (q *flushQueue) startTimer() {
+	if !q.hasTimer {
+		q.hasTimer = true
+		time.AfterFunc(spacingTolerance, q.handleTimer)
+	}
 }
 
 // takeNext returns nil if the calling flusher must end.
@@ -102,9 +127,8 @@ func (q *flushQueue) takeNext() *connection {
 	c, dueCount := q.pop(time.Now())
 	switch {
 	case c == nil:
-		if q.flusherCount--; q.spaced.getLength() > 0 && !q.hasTimer {
-			q.hasTimer = true
-			time.AfterFunc(spacingTolerance, q.handleTimer)
+		if q.flusherCount--; q.spaced.getLength() > 0 {
+			q.startTimer()
 		}
 	case dueCount > q.flusherCount*connectionsPerFlusher && q.flusherCount < maxFlusherCount:
 		q.startFlusher()
@@ -114,10 +138,9 @@ func (q *flushQueue) takeNext() *connection {
 
 func (q *flushQueue) handleTimer() {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.hasTimer = false; q.flusherCount == 0 {
-		q.startFlusher()
-	}
+	q.hasTimer = false
+	q.mutex.Unlock()
+	q.runFlusherIfIdle()
 }
 
 // pop returns the connection to write at now, if any, and an estimate of the entries that are due.

@@ -55,8 +55,33 @@ func TestTimerWritesSpacedEntriesAfterLastFlusherEnds(t *testing.T) {
 	q := &flushQueue{nextWriteAt: time.Now().Add(time.Hour)}
 	c := new(connection)
 	c.queuedPriority.Store(prioritySpaced)
-	q.push(c, prioritySpaced)
+	q.push(c, prioritySpaced, false)
 	require.Eventually(t, func() bool { return c.queuedPriority.Load() == priorityNone }, testTimeout, time.Millisecond)
+}
+
+func TestDeferredResponseIsWrittenByItsCallerOrByTheTimer(t *testing.T) {
+	f := startFixture(t)
+	c := f.dialRaw()
+	finishDeferredCall := func(id uint32) {
+		c.check(c.startCall(id, heldPath, "held"))
+		held := <-f.held
+		held.DeferFlush()
+		held.Finish(new([]byte("held")), nil)
+	}
+	finishDeferredCall(1)
+	c.expect(http2.FrameHeaders.String(), "DATA 9", "status 0")
+
+	q := &f.server.flushes
+	require.Eventually(t, func() bool {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		isIdle := !q.hasTimer
+		q.hasTimer = true // No further timer starts.
+		return isIdle
+	}, testTimeout, time.Millisecond)
+	finishDeferredCall(3)
+	f.server.FlushDeferred()
+	c.expect(http2.FrameHeaders.String(), "DATA 9", "status 0")
 }
 
 // suspendSpacedWrites keeps the spaced entries of the present connections waiting, until the test ends.

@@ -39,9 +39,14 @@ var (
 // emptyTableUpdate sets the size of the dynamic table to 0.
 const emptyTableUpdate = 0x20
 
-var pseudoHeaderBits = map[string]uint8{":method": 1, ":scheme": 2, ":path": 4, ":authority": 8}
-
-const requiredPseudoHeaders = 1 | 2 | 4
+// These are the bits of requestHeaders.pseudoHeaders.
+const (
+	methodBit = 1 << iota
+	schemeBit
+	pathBit
+	authorityBit
+	requiredPseudoHeaders = methodBit | schemeBit | pathBit
+)
 
 type metadataField struct{ key, value string }
 
@@ -77,19 +82,10 @@ func (h *requestHeaders) addField(field hpack.HeaderField) {
 		return
 	}
 	if field.IsPseudo() {
-		bit := pseudoHeaderBits[field.Name]
-		h.isMalformed = h.isMalformed || bit == 0 || h.pseudoHeaders&bit != 0 || h.hasRegularField
-		h.pseudoHeaders |= bit
-	} else {
-		h.hasRegularField = true
+		h.addPseudoHeader(field)
+		return
 	}
-	switch field.Name {
-	case ":method":
-		h.method = field.Value
-	case ":path":
-		h.path = field.Value
-	case ":authority":
-		h.authority = field.Value
+	switch h.hasRegularField = true; field.Name {
 	case "content-type":
 		h.contentType = field.Value
 	case "grpc-encoding":
@@ -103,10 +99,26 @@ func (h *requestHeaders) addField(field hpack.HeaderField) {
 		h.isMalformed = h.isMalformed || field.Value != "trailers"
 	case "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":
 		h.isMalformed = true
-	case ":scheme", "user-agent", "grpc-accept-encoding":
+	case "user-agent", "grpc-accept-encoding":
 	default:
 		h.addMetadata(field.Name, field.Value)
 	}
+}
+
+func (h *requestHeaders) addPseudoHeader(field hpack.HeaderField) {
+	var bit uint8
+	switch field.Name {
+	case ":method":
+		bit, h.method = methodBit, field.Value
+	case ":scheme":
+		bit = schemeBit
+	case ":path":
+		bit, h.path = pathBit, field.Value
+	case ":authority":
+		bit, h.authority = authorityBit, field.Value
+	}
+	h.isMalformed = h.isMalformed || bit == 0 || h.pseudoHeaders&bit != 0 || h.hasRegularField
+	h.pseudoHeaders |= bit
 }
 
 func (h *requestHeaders) addMetadata(key, value string) {

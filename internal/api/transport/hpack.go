@@ -3,8 +3,11 @@ package transport
 import (
 	"encoding/binary"
 	"unique"
+	"unsafe"
 
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/nilvane/tailrace/internal/base/cacheline"
 )
 
 const (
@@ -48,16 +51,30 @@ type headerTable struct {
 	ring                []tableEntry
 	oldestIndex, count  int
 	usedBytes, maxBytes int
+	// usedIndex is the index in ring of the first entry to which the last block referred.
+	usedIndex int
+}
+
+// prefetchEntries loads what the next block is likely to use. A client adds its constant fields together.
+func (t *headerTable) prefetchEntries() {
+	const constantFieldCount = 8
+	if t.count > 0 {
+		cacheline.PrefetchSlice(t.ring[t.usedIndex:min(t.usedIndex+constantFieldCount, len(t.ring))])
+		cacheline.Prefetch(unsafe.Pointer(t.getEntry(0)), unsafe.Pointer(t.getEntry(t.count-1)), unsafe.Pointer(t.getEntry(t.count)))
+	}
 }
 
 // decodeBlock passes the fields of a whole header block to emit, and reports whether it was valid. It does not retain block.
 func (t *headerTable) decodeBlock(block []byte, emit func(hpack.HeaderField)) (isValid bool) {
-	input, hasField := blockReader{rest: block}, false
+	input, hasField, hasReference := blockReader{rest: block}, false, false
 	for len(input.rest) > 0 && !input.hasFailed {
 		var entry tableEntry
 		switch first := input.rest[0]; {
 		case first&0x80 != 0:
-			entry = t.findEntry(&input, input.readInteger(7))
+			index := input.readInteger(7)
+			if entry = t.findEntry(&input, index); index > staticEntryCount && !hasReference && !input.hasFailed {
+				t.usedIndex, hasReference = t.getRingIndex(t.count-(index-staticEntryCount)), true
+			}
 		case first&0x40 != 0:
 			entry = t.readLiteral(&input, 6).shareStrings()
 			t.addEntry(entry)
@@ -98,10 +115,12 @@ func (t *headerTable) findEntry(input *blockReader, index int) tableEntry {
 	return *t.getEntry(t.count - (index - staticEntryCount))
 }
 
-// getEntry counts from the oldest entry.
-func (t *headerTable) getEntry(offset int) *tableEntry {
-	return &t.ring[(t.oldestIndex+offset)&(len(t.ring)-1)]
+// getRingIndex counts offset from the oldest entry.
+func (t *headerTable) getRingIndex(offset int) int {
+	return (t.oldestIndex + offset) & (len(t.ring) - 1)
 }
+
+func (t *headerTable) getEntry(offset int) *tableEntry { return &t.ring[t.getRingIndex(offset)] }
 
 func (t *headerTable) addEntry(entry tableEntry) {
 	if t.evictEntries(t.maxBytes - entry.getSize()); entry.getSize() > t.maxBytes {

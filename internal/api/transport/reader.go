@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/base/cacheline"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
@@ -48,6 +49,13 @@ var parserPool = sync.Pool{New: func() any {
 	parser.framer.SetReuseFrames()
 	return parser
 }}
+
+// ExpectInput implements netpoll.Handler. Between two calls of one client, thousands of others displace its state.
+func (c *connection) ExpectInput() {
+	cacheline.PrefetchObject(c)
+	cacheline.PrefetchObject(c.client)
+	c.reader.table.prefetchEntries()
+}
 
 // PauseInput implements netpoll.Handler.
 func (c *connection) PauseInput(bufferedBytes int) {

@@ -43,10 +43,8 @@ func (s *Store) fillHeads(keys [][]byte) (err error) {
 	return nil
 }
 
-// PrefetchCacheLines brings the heads of keys into the cache of the caller's processor.
-func (b *Batch) PrefetchCacheLines(keys [][]byte) {
-	b.store.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(int, fingerprint) {})
-}
+// PrefetchCacheLines is that of the Store.
+func (b *Batch) PrefetchCacheLines(keys [][]byte) { b.store.PrefetchCacheLines(keys) }
 
 // loadHead returns the newest published version of key or a later one, with its
 // value unless keysOnly is set or the store is partial. The value may use the capacity of valueBuffer.

@@ -48,6 +48,11 @@ func (s *Store) selectMemtableLimits() memtableLimits {
 	return memtableLimits{size: size, backlogBytes: maxMemtableCount * size, mergedFlushCount: mergedFlushCount}
 }
 
+// PrefetchCacheLines brings the heads of keys into the cache of the caller's processor.
+func (s *Store) PrefetchCacheLines(keys [][]byte) {
+	s.heads.visitFingerprints(len(keys), func(index int) []byte { return keys[index] }, func(int, fingerprint) {})
+}
+
 // IsValueLarge reports whether the head cache knows that key's newest value
 // exceeds maxBytes. It loads nothing, so a reader can reserve memory first.
 func (s *Store) IsValueLarge(key []byte, maxBytes int64) bool {

@@ -43,6 +43,8 @@ func (t *TLSTransport) Write(data []byte) (int, error) { return t.stream.Write(d
 
 // Handler takes the input of a Socket. Its calls do not overlap, but may run on different goroutines.
 type Handler interface {
+	// ExpectInput precedes a read of the socket, during which the processor can load the Handler's state.
+	ExpectInput()
 	// ConsumeInput must not retain data. A result of false ends the input.
 	ConsumeInput(data []byte) (isOpen bool)
 	// PauseInput follows the last input for now. The Socket holds bufferedBytes for an incomplete TLS record.
@@ -98,6 +100,7 @@ func (s *Socket) readAvailable(mayHaveEnded bool) (isOpen bool) {
 			return false
 		}
 	}
+	s.handler.ExpectInput()
 	buffer := readBufferPool.Get().(*[readBufferBytes]byte)
 	defer readBufferPool.Put(buffer)
 	s.raw.mayHaveEnded, s.raw.isDrained = mayHaveEnded, false

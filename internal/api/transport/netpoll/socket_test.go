@@ -131,6 +131,8 @@ type funcHandler struct {
 
 func (h funcHandler) ConsumeInput(data []byte) bool { return h.consume(data) }
 
+func (funcHandler) ExpectInput() {}
+
 func (funcHandler) PauseInput(int) {}
 
 func (h funcHandler) EndInput() { close(h.ended) }

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/cacheline"
 )
 
 const frameHeaderSize = 9
@@ -91,6 +93,8 @@ func (r *reader) ConsumeInput(data []byte) (isOpen bool) {
 	r.partial = append(r.partial[:0], data...)
 	return !c.isClosed
 }
+
+func (r *reader) ExpectInput() { cacheline.PrefetchObject(r.conn) }
 
 func (*reader) PauseInput(int) {}
 
