@@ -63,8 +63,33 @@ On an idle machine, six runs shared the memory and the caches, three of each bui
 
 Six other runs before and four after were cut off by a limit of 200 s that was too short, and have no result.
 
+## Grants on two cores
+
+While 4,000 callers grant leases, both cores are saturated, and `clientv3` gives the first renewal of a lease only 5 s. It then closes the channel and stops renewing,
+so the lease expires at its TTL. No run had more expired leases than closed channels. A throwaway build timed the first responses:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Grants continued at full speed while renewals queued. The input delay stayed near 20 ms, so no gate closed. | First responses took 5-8 s at worst, and grants one commit of 1-4 s. | While 2,048 renewals are in flight and take 0.5 s, a member grants 50 leases a second. |
+| Responses are in order, so a first renewal waited for the repeat before it, which had the lowest urgency. | Read in the code | A repeat has the urgency of the requests behind it. |
+
+Eleven runs of two cores each shared an otherwise idle 32-core AMD EPYC with one of four cores. That is harder than the runs above.
+
+| Build | Channels closed during the grants, each run | Closed later |
+|---|---|---|
+| Neither change | 7,341, 2,553, 4,623 | 0, 0, 637 |
+| Paced grants alone | 1,814, 452, 876 | 0, 31, 0 |
+| The urgency alone | 619, 4,999 | 0, 0 |
+| Both (chosen) | 97, 2,382, 0 | 0, 2, 0 |
+
+The gain of the urgency is within the spread. The run of 400,000 leases on four cores closed no channel, and its slowest first response took 0.6 s.
+
+A stream at its limits is not read, so the member did not know that a lease had a renewal waiting. After 0.5 s of that, the leases that it may name get the failover period. No run showed a loss from this.
+
 ## Left
 
-**Two cores can still close a few channels.** While 4,000 callers grant leases, both cores are saturated, and `clientv3` gives the first renewal of a lease only 5 s.
+**Two cores still close channels.** In the run with 97, no first response that one member timed took over 4 s, but it twice ended its streams as bypassed, at stalls of 1.0 and 1.3 s that load had caused.
+A further build kept the streams until a stall was three times the commit latency, and raised the rate of grants over 4 s. It ran only on two cores of a machine with a load average of 40-80.
+One run closed 719 channels, and two did not finish their grants, so it was not adopted.
 
 Each repeat still costs a read and a response, because clients may count responses. A stream with more than 4,096 due leases can still need a command for each repeat.

@@ -1,5 +1,5 @@
 # 3.21 A burst of renewals outruns the CPU
 
-Status: mostly fixed. On two saturated cores, one run in five still closed 180 of 250,000 channels after the outage.
+Status: reduced. On two saturated cores, three runs closed 0, 97 and 2,384 of 250,000 channels, against 2,553-7,341 before grants were paced.
 
 [Bursts of renewals](../renewal-bursts.md) has the causes, every attempt and the next steps. `BenchmarkOutage` in `tests/leases` shows it.

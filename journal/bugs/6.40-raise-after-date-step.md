@@ -27,6 +27,7 @@ A member that starts during the disagreement omits the others until it has read 
 
 A member of an old release that starts after a step of over an hour deletes the records of the others. If it is upgraded and the version is raised before their next heartbeat, within 30 s, the raise misses them.
 A failed attempt refused every raise for 35 s after the checking member's start. That also refused the raise at the end of an ordinary upgrade: `TestRollingUpgrade` and `TestFeatureVersionNeedsEveryLiveMember` failed. It was undone.
+Pins cannot stand in for the missing record: they name no member, and a crashed process leaves its own.
 
 ## Cost
 
