@@ -123,15 +123,12 @@ type monitor struct {
 	checkedCallCount int64
 	// hasSuspectedOthers lasts until the member answers a probe again.
 	hasSuspectedOthers bool
-	// heartbeats are the member's own, and referenceHeartbeats those of another since referenceDrawnAt.
-	heartbeats, referenceHeartbeats heartbeatStream
-	referenceDrawnAt                time.Time
+	heartbeats         heartbeatStream
 }
 
 func (c *failoverConn) startMonitor(member readyMember, endpoint *EndpointState) *monitor {
 	ctx, cancel := context.WithCancel(c.ctx)
 	m := &monitor{conn: c, member: member, interval: c.config.Load().ProbeInterval, stop: cancel, endpoint: endpoint}
-	m.referenceHeartbeats.received = make(chan struct{}, 1)
 	go m.runChecks(ctx)
 	return m
 }
@@ -146,7 +143,6 @@ func (m *monitor) runChecks(ctx context.Context) {
 		heardAt, hasStreams := health.getActivity()
 		if m.isDraining() || !hasStreams {
 			m.heartbeats.stop()
-			m.referenceHeartbeats.stop()
 		}
 		if m.isDraining() && !hasStreams {
 			return
@@ -180,10 +176,6 @@ func (m *monitor) runChecks(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-due:
-		case <-m.referenceHeartbeats.received:
-			if !isFailed && !isSlow && time.Since(m.referenceDrawnAt) < maxUnprobedIntervals*m.interval {
-				m.checkLagByHeartbeats()
-			}
 		case <-health.wakeup:
 			// A short call ends before the next check, and then needs none.
 			if due == nil {
@@ -212,10 +204,6 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	isHealthy := own.isHealthy(m.required)
 	if _, hasStreams := health.getActivity(); own.offersHeartbeats && hasStreams && !m.isDraining() {
 		m.heartbeats.start(ctx, m.member, m.interval)
-		if renewsReference && (!m.referenceHeartbeats.isOpen() || startTime.Sub(m.referenceDrawnAt) >= maxUnprobedIntervals*m.interval) {
-			m.referenceDrawnAt = startTime
-			m.startReferenceHeartbeats(ctx, own.zone)
-		}
 	}
 	if own.hasAnswered {
 		m.hasSuspectedOthers = false

@@ -115,7 +115,7 @@ func (m *probedMember) sendHeartbeats(stream grpc.ServerStream) error {
 		case <-time.After(interval.AsDuration()):
 		}
 		if !m.isSilent.Load() && !m.isUnready.Load() {
-			err = stream.SendMsg(&pb.ResponseHeader{MemberId: m.id, Revision: m.revision.Load()})
+			err = stream.SendMsg(new(emptypb.Empty))
 		}
 	}
 	return err
@@ -185,49 +185,6 @@ func TestHeartbeatsReplaceProbesAndDelayNoFailover(t *testing.T) {
 				require.LessOrEqual(t, time.Since(faultTime), maxDelay)
 				time.Sleep(time.Second)
 				require.Zero(t, member.heartbeatStreamCount.Load())
-			})
-		})
-	}
-}
-
-// If the reference stops too, each probe draws the one member that advances with a probability of a half.
-func TestHeartbeatsOfTwoMembersReplaceChecksOfTheLag(t *testing.T) {
-	for name, maxDelay := range map[string]time.Duration{"silent": 2 * probeInterval, "unready": probeInterval, "stopped": 10 * probeInterval, "stopped-with-reference": 140 * probeInterval} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				conn, members, calls := startProbedCluster(t, true)
-				var isStopped [3]atomic.Bool
-				for index, member := range members {
-					member.offersHeartbeats.Store(true)
-					go func() {
-						for ; t.Context().Err() == nil; time.Sleep(probeInterval / 5) {
-							if !isStopped[index].Load() {
-								member.revision.Add(1)
-							}
-						}
-					}()
-				}
-				t.Cleanup(func() { time.Sleep(probeInterval) })
-				stream := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
-				own := (<-calls).member
-				time.Sleep(310*probeInterval + time.Millisecond)
-				require.LessOrEqual(t, members[0].probeCount.Load()+members[1].probeCount.Load()+members[2].probeCount.Load(), int64(15), "124 without the reference's heartbeats")
-
-				faultTime := time.Now()
-				if injectFault := faultInjectors[name]; injectFault != nil {
-					injectFault(own)
-				} else {
-					for index, member := range members {
-						isStopped[index].Store(member == own || name == "stopped-with-reference" && member.heartbeatStreamCount.Load() > 0)
-					}
-				}
-				_, err := stream.Recv()
-				require.Equal(t, codes.Unavailable, status.Code(err))
-				require.LessOrEqual(t, time.Since(faultTime), maxDelay)
-				time.Sleep(time.Second)
-				for _, member := range members {
-					require.Zero(t, member.heartbeatStreamCount.Load())
-				}
 			})
 		})
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/nilvane/tailrace/internal/api/transport"
@@ -20,8 +19,8 @@ const (
 	minHeartbeatInterval = 5 * heartbeatTick
 )
 
-// heartbeats sends the current response header on each connection that has asked for it, while the member is ready. Package client then
-// needs no probe to see that, or the member's revision. A probe wakes threads by itself, but these are written in batches. See journal/client-monitoring.md.
+// heartbeats sends an empty message on each silent connection that has asked for them, while the member is ready. Package client then
+// needs no probe to see that. A probe wakes threads by itself, but these are written in batches. See journal/client-monitoring.md.
 type heartbeats struct {
 	mutex   sync.Mutex
 	streams map[*transport.Heartbeat]struct{}
@@ -40,7 +39,7 @@ func (s *Server) registerHeartbeats() {
 		h.mutex.Lock()
 		if h.streams[heartbeat] = struct{}{}; !h.isRunning {
 			h.isRunning = true
-			go h.sendHeartbeats(s)
+			go h.sendHeartbeats(s.isReady)
 		}
 		h.mutex.Unlock()
 		select {
@@ -58,15 +57,14 @@ func (s *Server) registerHeartbeats() {
 }
 
 // sendHeartbeats returns once no stream is left.
-func (h *heartbeats) sendHeartbeats(s *Server) {
+func (h *heartbeats) sendHeartbeats(isReady func(context.Context) bool) {
 	for isRunning := true; isRunning; {
 		time.Sleep(heartbeatTick)
-		message, err := proto.Marshal(s.newCurrentHeader())
-		isSending, now := err == nil && s.isReady(context.Background()), time.Now()
+		isSending, now := isReady(context.Background()), time.Now()
 		h.mutex.Lock()
 		for heartbeat := range h.streams {
 			if isSending {
-				heartbeat.SendIfDue(now, message)
+				heartbeat.SendIfDue(now)
 			}
 		}
 		isRunning = len(h.streams) > 0

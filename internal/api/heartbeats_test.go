@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -19,10 +18,6 @@ func TestHeartbeatsLastWhileTheMemberIsReady(t *testing.T) {
 	f := startFixture(t)
 	stream := testassert.RequireOK(f.dial().NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, "/tailrace.Member/Heartbeats"))(t)
 	require.NoError(t, stream.SendMsg(durationpb.New(-time.Hour)))
-	header := new(pb.ResponseHeader)
-	require.NoError(t, stream.RecvMsg(header))
-	require.Equal(t, f.server.memberID, header.MemberId)
-	require.Equal(t, f.server.state.Revision(), header.Revision)
 	results := make(chan error, 1000)
 	go func() {
 		for err := error(nil); err == nil; results <- err {

@@ -50,6 +50,8 @@ type writer struct {
 	isHalfClosed bool
 	// isSocketFull is set while a write waits for the client. It needs no mutex.
 	isSocketFull atomic.Bool
+	// dataFrameCount needs no mutex either, and may wrap.
+	dataFrameCount atomic.Uint32
 }
 
 func (w *writer) getOutputLength() int {
@@ -150,6 +152,7 @@ func (c *connection) writeDataHeader(call *Call, length int) {
 	call.sendWindow -= int64(length)
 	c.pings.responseBytes += length
 	call.memory.movedBytes += length
+	c.dataFrameCount.Add(1)
 	c.writeFrameHeader(http2.FrameData, 0, call.id, length)
 }
 
