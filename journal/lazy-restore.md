@@ -19,6 +19,8 @@ Prototypes, with 20 GB under the writes of 1x:
 - **Verification.** Pebble's CRC does not prove which file a block is from. Each blob file has a *unit table*, with a 32-bit checksum for each 4 KiB and a copy of the file's index. Only verified bytes are written.
   Nothing records progress within a file: a restart verifies what it finds, so a crash cannot make a hole look filled.
 - **Apply** waits for a value through any outage, and its fetches come first. The decoder starts those that comparisons, `prev_kv`, `ignore_value` and reads in transactions need. Only a client's read can fail.
+  A member that stops gives up the calls in flight once apply has waited 0.5 s for one value.
+- **A default read** fetches its values during its barrier.
 - **Budget.** The downloading members divide 3,800 GETs a second, which leaves the log its share of S3's 5,500. A read that would wait 0.5 s for it is refused.
 - **Standby.** A member takes clients early only if fewer than half of the members are whole, or half of those are busy.
 - **A partial database** has a marker that Pebble cannot parse, so no older release opens it. Blob rewrites, checkpoints, `HashKV` and backups wait for the download.
@@ -31,44 +33,72 @@ Prototypes, with 20 GB under the writes of 1x:
 |---|---|---|
 | Each cold read reserved memory for a large response while it waited | A member of 8 GiB sent about 2,000 ranged GETs a second, with 130-160 reads waiting | A small read reserves nothing |
 | The download took the store's variance for a queue | It used 47% of a modelled link of 125 MB/s with a limit of 10 ms, 75% with 20 ms, and 88% with 30 ms | 30 ms and smaller decreases: 92%, with a median backlog of 22 ms. 40 ms gave 96% and 29 ms |
-| Pebble's `Open` waited for a compaction, in the check of the downloaded database | Goroutine dumps. The restore of 15 GB took 19 s on a loaded machine, and that of 16 GB 7 s afterwards | That check runs without compactions. The second open can still meet one: Pebble does not export its scheduler, so it cannot be wrapped |
+| Pebble's `Open` waited for a compaction, in the check of the downloaded database | Goroutine dumps. The restore of 15 GB took 19 s on a loaded machine, and that of 16 GB 7 s afterwards | That check runs without compactions. The second open met one too, for 14 s with 50 million keys, and now cancels it |
 | A member that was far behind replaced its whole state by a partial one | With a damaged value in both checkpoints, it never served again | Such a member downloads the whole checkpoint first |
 | A new member had linked with one of two peers, and took the other for lost | It served although it was not needed | Links must be missing for a second |
 | Other members would shed connections to a standby member | Review | The record has `serving_early` |
 
-The replay ran at about 70,000 writes a second on a loaded machine, and at about 170,000 on an idle one. On the first, apply was blocked for less than a tenth of the time, and the lookups of cold keys
-took three times its CPU time on other goroutines. **The replay was not made faster**, and the log is not fetched during the download of the index.
+## The replay
+
+A checkpoint starts about every 60 s at 1x and takes 20-30 s, so a wiped member replays 20-90 s of log. These runs replay the same 673,000 writes (80 s) above 20 million keys,
+on 8 processors of a machine with a load average of 30-80. Each row adds to the one above, and is one run, so differences below a second are noise.
+
+| Change | Replay, s | Profile |
+|---|---|---|
+| None | 7.9 | Preload of the head cache 18 s of CPU time, lookups 14, apply 4.7, flushes and compactions 4.7, decoding 3 |
+| SipHash instead of SHA-256 for fingerprints, no copies of events, a zstd decoder for each processor | 7.5 | Preload 13 s. Under profile-guided optimization, `sha256.Sum256` had allocated for each key |
+| The preload waits until the member serves, or until lookups have cost as much; lookups in groups of 512 KiB | 8.7 | Lookups 21 s. **Wrong guess:** the groups were hardly used, because the log started a task for each fetched batch, thousands at once |
+| No such tasks before the member serves | 5.1 | Lookups 12 s; apply 4.0 |
+| No allocation for dropped events; 6 MiB ahead instead of 3 | 5.5 and 4.5 | Apply 3.4 s |
+| The head cache is cleared in the background | 4.2; 3.0 at a load average of 30 | Its page faults, 4-8 s of CPU time, overlap the first requests for the log |
+
+The bottleneck is now the apply goroutine, at 4-5 µs a write on that machine; the log's queue stays full. A fifth of that is lookups which the prefetch has not finished.
+
+| Rejected | Reason |
+|---|---|
+| Preload first, on all processors | Its time grows with the data, and that of the lookups only with the log. Not built |
+| More chunks in flight for the index's large files | 540 MB in the first second, with and without it |
+| Fetching the log during the index's download | They share the link, and the fetches are not the limit. Not built |
+| Faster or more frequent checkpoints | 10 s less log saves 0.5 s. The bursts would delay writes, or the bill would rise. Not built |
 
 ## Measurements
 
-Each figure is from one run.
+Each figure is from one run on a **shared** AMD EPYC machine with 32 cores. The data was freshly loaded, so its index has 0.73 GB.
+*Extrapolated:* the 1.05 GB of a steady state add 2.6 s at 125 MB/s, and 0.4 s at 750 MB/s.
 
 ### One member
 
-20 GB under the writes of 1x, on an idle AMD EPYC machine with 8 cores for the member:
+20 GB under the writes of 1x, with 8 cores for the member. A second run with the same `--store-dir` needs no preload.
 
 ```sh
-printf '%s\n' 'writes 1' 'wait uploaded a checkpoint' 'wait uploaded a checkpoint' 'sleep 3s' 'link 6270' 'wipe ./tailrace' 'load fast 1 3s 25s 0s' |
-    sudo go run ./internal/dev/testbed --steps --tool ./tailrace --data-size 20GB --heap-warm-up-scale 0 --output-dir results \
+printf '%s\n' 'writes 1' 'wait uploaded a checkpoint' 'sleep 20s' 'link 1045' 'wipe ./tailrace' 'load slow 1 3s 110s 0s' |
+    sudo go run ./internal/dev/testbed --steps --tool ./tailrace --data-size 20GB --store-dir /dev/shm/bucket --heap-warm-up-scale 0 --output-dir results \
     --init-flags '--recovery-window 0' --member-flags '--memory-mib 16384 --log-retention 30s'
 ```
 
-| Link, MB/s | Checkpoint, GB | Index and open, s | Entries replayed | Serves after, s | Values local after the open, s |
+| Link, MB/s | Load average | Index and open, s | Writes replayed | Serves after, s | Target, s |
 |---|---|---|---|---|---|
-| 750 | 12.2 | 2.5 | 13,700, about 290 s of 1x | **18.2** | 33 |
-| 750 | 8.3 | 6.6 | 17,000, with the end of the preload | 51 | 27 |
-| 125 | 6.1 | 5.6 | 9,800, with half of the preload | 68 | 101 |
+| 125 | 50 | 7.9 | 649,000 | 13.4 | 15 |
+| 125 | 65 | 7.4 | 881,000 | 14.5 | 15 |
+| 750 | 65 | 2.8 | 748,000 | **9.1** | 7 |
+| Uncapped, without new writes | 30; 65 | 2.9; 4.3 | 673,000 | 5.9; 8.5 | |
 
-The last two rows are from an earlier run, before the change to the check's compactions, which wiped the member before its newest checkpoint was verified.
-**No row meets the targets of 7 and 15 s, because each had a long log above its checkpoint**: the [uploads had fallen behind](checkpoint-uploads.md#limits) in the preload.
-*Extrapolated* from the first row, a minute of log gives about 6.5 s at 750 MB/s, and 14 s at 125 MB/s.
+Before these changes, and just after a bulk load, it took 68 s at 125 MB/s; behind 290 s of log, 18 s at 750 MB/s on an idle machine.
+**7 s at 750 MB/s is not shown.** The start takes 0.8 s of sequential requests, the index 1.4 s, the two opens 0.5 s, and the replay the rest. No run on an idle machine has finished.
+A wipe within a minute of a bulk load is slower: its last 30 s, with over 4 million keys, took about 17 s to replay.
 
-Under its share of 1x the member had no error. These are medians of the generator's p99 over each 5 s:
+- **All data was local** after 122 s in the first row, which is 1.21 times its 12.6 GB at 125 MB/s.
+- **The next checkpoint** took 41 and 43 s on an uncapped link, where the restored member was the only author. The store copied 8.3 GB, and the member uploaded 1.1 GB.
+
+Under its share of 1x the member had no error. These are medians of the generator's p99 over each 12 s, from 15 s after the first answer, with the worst second:
 
 | Run | Write p99, ms | Read p99, ms |
 |---|---|---|
-| Third row, while it downloaded | 71-80 | 103-124 |
-| First row, while it downloaded and just after | 78-114, with a worst second of 303 | 59-126, with a worst second of 186 |
+| First row, where a read fetched its value after its barrier | 78-97; 149 | 77-145; 186 |
+| Second row, in the 12 s at its end | 82; 98 | 84; 91 |
+| Second row, in the 24 s before | **107-191; 704** | **110-183; 802** |
+
+The second row's reads are no slower than its writes. *Inferred:* the machine caused its slow seconds, because the writes suffered alike and the generator lagged by 11 ms.
 
 ### All members
 
@@ -92,9 +122,12 @@ No lease was lost, no answer was wrong, and the hashes agreed.
 
 The budget is far below the demand. *Extrapolated:* at 1x with 20 GB, about 22,000 of 60,000 reads a second are cold at first, so 30% of the reads fail then, and some until the download is over four fifths done.
 
+**With 20 GB at 1x, the one run did not fit the machine**, whose load average was 80 and whose memory ran out. With 4 processors and 5 GiB each, on links of 125 MB/s,
+the two members whose logs were read had their index after 8 s and served after 31-32 s. Before that wipe, seven partial members had failed two thirds of all calls, **writes included**.
+No answer was wrong. The run ended before its check of the leases. [One member with 50 million keys](many-keys.md#a-wipe) also refused writes while its reads exceeded the budget.
+
 ### Not measured
 
-- The time until all data is local against a raw download at 125 MB/s, and a wipe of all members with 20 GB.
-- 50 GB and 50 million keys. *Extrapolated* from the index's size, the first answer takes 2.5 times as long, less the replay.
-- 20 GB in a cgroup of 8 GiB. The one run met a load average of 200, and says nothing about the member.
+- Any of the above on an idle machine, or after hours of overwrites.
+- The latencies, leases and download time of seven members with 20 GB.
 - A real cloud store: its throttling, and the speed and digests of its copies.
