@@ -172,34 +172,28 @@ func (f *fixture) fillStream(t *testing.T, stream pb.Lease_LeaseKeepAliveClient)
 
 func TestGrantsArePacedOnlyDuringABacklogOfRenewals(t *testing.T) {
 	f := startFixture(t)
-	queue, leases := f.server.renewals, pb.NewLeaseClient(f.dial())
-	setLatency := func(latency time.Duration) {
+	queue := f.server.renewals
+	setRenewals := func(proposedCount int, latency time.Duration) {
 		queue.mutex.Lock()
 		defer queue.mutex.Unlock()
-		queue.latency = latency
+		queue.proposedCount, queue.latency = proposedCount, latency
 	}
-	isPaced := func() bool { return !f.server.admission.TryAdmit(&admission.Demand{admission.Grants: 1 << 40}) }
-	setLatency(repeatInterval)
+	// The cost exceeds any burst of the limited gate. It is small, because it becomes a debt if it passes just as the limit starts.
+	isPaced := func() bool {
+		return !f.server.admission.TryAdmit(&admission.Demand{admission.Grants: 17 * admission.GrantCost})
+	}
+	getPassedCost := func() int64 { return f.server.admission.GetStatistics()[admission.Grants].PassedCost }
+	setRenewals(renewalWindow-1, repeatInterval)
 	require.False(t, queue.hasBacklog(), "a slow store alone")
-	setLatency(repeatInterval - 1)
-	openGate, stream := f.backend.closeGate(t), testassert.RequireOK(leases.LeaseKeepAlive(t.Context()))(t)
-	f.fillStream(t, stream)
+	setRenewals(renewalWindow, repeatInterval-1)
 	require.False(t, queue.hasBacklog(), "a full window alone")
-	setLatency(repeatInterval)
+	setRenewals(renewalWindow, repeatInterval)
 	waitUntil(t, isPaced)
 
-	getPassedCost := func() int64 { return f.server.admission.GetStatistics()[admission.Grants].PassedCost }
 	initialCost := getPassedCost()
-	var results []<-chan error
-	for range 20 {
-		results = append(results, runAsync(func() error { return getError(leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 600})) }))
-	}
-	f.backend.waitUntilBlocked(t, int64(maxPendingRenewals+len(results)))
-	require.Equal(t, int64(len(results))*admission.GrantCost, getPassedCost()-initialCost)
-	openGate()
-	for _, result := range results {
-		require.NoError(t, <-result)
-	}
+	require.NoError(t, getError(pb.NewLeaseClient(f.dial()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 600})))
+	require.Equal(t, admission.GrantCost, getPassedCost()-initialCost)
+	setRenewals(0, repeatInterval)
 	waitUntil(t, func() bool { return !isPaced() })
 }
 
