@@ -89,7 +89,7 @@ The simulation with 1.4 ms more for each request and 1.8 ms for each apply gives
 A third of the single client's writes in that column lacked the sole writer's shortcut, because the peers' write rates still held the preload. After a warm-up of 4 s nearly all have it.
 What remains above 5 ms is 1.35 in the SDK, `net/http` and the store, and the client's own round trip.
 
-**The PUTs above 0.3's are probably checkpoint chunks.** The store counted 17 a second, and as many GETs, while the preload's checkpoint was uploaded: 5% of the bill in the first 30 s. 0.3's were not counted by key.
+**A short run's bill includes the preload's checkpoint.** The store counted 17 chunks a second, and as many GETs: 5% of the bill while the upload lasts. Its share of the window probably explains the four further PUTs above, which the runs below lack.
 
 | Change | Gain by itself | Kept |
 |---|---|---|
@@ -105,3 +105,16 @@ What remains above 5 ms is 1.35 in the SDK, `net/http` and the store, and the cl
 | A distant follower samples the store with the first bytes of an entry | Copies of the log that cross to its region: 1.07-1.37 to 1.03-1.06, over six to eight seeds | Yes |
 
 A path around the SDK would save about 0.5 ms in each row, by the times above. It was [built once](object-store-client.md#the-sdks-middleware-stack) and deleted, and no cloud service is at hand to test a second one.
+
+## Figures after these changes
+
+The idle machine, three alternating rounds with one generator, and no error or wrong answer. Runs of 10 s after 5 s of warm-up, and of 8 s after 4 s for the first working version, which has its own store.
+
+| | `9e7989b` | 0.3 | Now | Target |
+|---|---|---|---|---|
+| Write at 1x | 291 / 631, 274 / 590, 274 / 590 | 65.5 / 99.3, 61.4 / 97.3, 63.5 / 98.3 | 50.7 / 84.0, 49.7 / 78.8, 49.2 / 80.9 | 44 / 72, **missed** |
+| Default read at 1x | 137 / 274, 126 / 262, 124 / 260 | 47.1 / 84.0, 43.5 / 82.9, 45.6 / 85.0 | 36.4 / 58.4, 34.8 / 52.7, 35.3 / 54.3 | 33 / 50, **missed** |
+| Requests, dollars a month | 10,366, 10,303, 10,263 | 4,438, 4,444, 4,445 | 4,487, 4,533, 4,535: 1-2% more | At most 6% more |
+
+Writes are as fast as before these changes, and the median read p99 is 3 ms lower, which is within the range. Without a checkpoint, the simulation's bill is 3.6% above 0.3's.
+The 5 ms rows were not measured again, apart from the instrumented run above.

@@ -40,3 +40,16 @@ These correct the instrument, and gain nothing for a user. A stock client is con
 | One system call for each of the 107,000 watches | One for 64 |
 
 With the first two rows in their first form, on 9 cores, one run each of the same members gave 315 before and 238 after.
+
+## Result
+
+The idle machine, with 21 cores for members and store and 11 for the generator, as for the earlier figure. `tailrace dev` is stopped with SIGSTOP, so that it restarts nobody, and members 0, 3 and 6 get SIGKILL after 12 s of `tailrace bench --scale 2`.
+
+| Worst second's p99, two runs | Write | Default read |
+|---|---|---|
+| All clients | **154, 143** | 236, 219 |
+| Those of the other zones | 125, 102 | 93, 77 |
+
+One run meets the target and one misses it. **Most of the gain is the generator's**; the log's is 6 ms in the simulation. 754 and 734 writes failed with their connections, and the p99 omits them.
+In one run on the shared machine, a second generator with a twentieth of the clients saw 105, while the first saw 125.
+A zone that sends no resets was not measured on processes. Its clients would wait for their own timeouts.
