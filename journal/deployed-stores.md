@@ -61,3 +61,6 @@ The reserve was first left out, on the guess that an empty record would fit. One
 With the reserve, nine runs recovered from 128 KiB above the quota. In the next, all members exited: the repairer also calls `Reconcile`, which had begun to return `ErrFull`. Only the collector now uses that variant.
 
 A bucket that is further above its quota than the reserve and the expired checkpoints together stays full until the quota is raised. So does one whose members have all stopped, because a start needs writes.
+
+Its test failed now and then, for two reasons. `verify` could run before members had restored the listing that the test itself deletes; it now waits for that. And the collector deleted a checkpoint's listing and its files in one batch,
+which a store executes in any order, so `verify` once found a listed checkpoint without a chunk. That cause is inferred from the times in one log. Listings now go first, and 24 further runs passed where 6 of 8 pairs had failed.

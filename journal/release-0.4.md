@@ -8,19 +8,19 @@ Idle, three alternating runs, with one generator and no wrong answer. [Latency](
 
 | | 0.3 | Now | Target | |
 |---|---|---|---|---|
-| Write at 1x | 63-66 / 97-103 | 49-50 / 81-82 | 44 / 72 | **Missed** |
-| Default read at 1x | 45-47 / 83-86 | 35-36 / 57-58 | 33 / 50 | **Missed** |
-| Request bill | | 6.8% more | At most 6% more | **Missed** |
+| Write at 1x | 61-66 / 97-99 | 49-51 / 79-84 | 44 / 72 | **Missed** |
+| Default read at 1x | 44-47 / 83-85 | 35-36 / 53-58 | 33 / 50 | **Missed** |
+| Request bill | | 1-2% more; 3.6% in simulation | At most 6% more | Met |
 | Write with one member cut off, simulated | 86 / 120 | 57-59 / 86-90 | 58 / 88 | About met |
 | Write at 1x on a 5 ms store | 9.2-11.5 / 14-20 | 9.1-9.5 / 14-15 | 8.5 / 12 | **Missed** |
 | One client's write there, p50 | 7.3-8.3 | 6.8-7.4 | 6.5 | **Missed** |
 | Load that five members sustain | Not 4x | 4x, in 3 of 3 | 4x | Met |
 | Their cores at 2x | 14.0-15.4 | 11.6-13.0 | 9.5 | **Missed** |
-| Worst second while a zone dies at 2x, two runs | | 186, 215 | 150 | **Missed** |
-| Hand-offs of `client.Mutex` | 8.5 for the stock one | 19.2, one run | 24 | **Missed**: each is one write, of about 50 ms on a quiet log |
+| Worst second while a zone dies at 2x, two runs | | 143, 154; most of the gain since 186-215 is [the generator's](zone-loss.md) | 150 | **Missed** in one |
+| [Hand-offs](closed-loop-clients.md) of `client.Mutex` | 8.5 for the stock one | 22.3, 23.2, 24.5 | 24 | **Missed** in two |
 | A read on the proxy's stale-read listener | | A mean of 0.97 ms beside a writer, against 46 for a default read; one run | 1 ms | Barely met |
 
-The first working version had 279 / 582 for writes, in one run. Not measured: etcd in the same run, the plot of latency against load, the JSON gateway and the proxy, 20 GB, the bill of an idle or a small cluster on this code, and the operator's commands beside the reference load.
+The first working version had 274-291 / 590-631 for writes and 124-137 / 260-274 for reads, in the same rounds. The rows of the 5 ms store predate the last changes. Not measured: 20 GB on seven members, and the operator's commands beside the reference load.
 
 ## Flow control
 
@@ -32,25 +32,32 @@ The first working version had 279 / 582 for writes, in one run. Not measured: et
 | Committed at five times the capacity | 114-143% of the sustained rate | 80% |
 | Renewed leases lost | None. The test bed renews again after a closed channel, and **19 of 140 channels close** on links of 3 Mbit/s | None |
 | `burst-then-collapse`; `outage-then-collapse` | 3 of 3; 2 of 2. Both failed at a load average of 200-450 | 3 each |
-| `paused-member-loses-leases`; `congestion-loses-leases` | 5 of 5; 4 of 5, where the starved generator had not renewed | 3 each |
+| `paused-member-loses-leases`; `congestion-loses-leases`, idle | 3 of 3; 3 of 3 | 3 each |
+| 400,000 leases on four cores through an outage; 600 logins after a restart, idle | None lost in three runs; none in two | None |
 
 ## Restore, move and fleet
 
+One run each. The restores ran on a shared machine, at a load average of 30-80.
+
 | | Now | Target |
 |---|---|---|
-| First answer after a wipe, 20 GB at 125 and 750 MB/s | **68 s** just after a bulk load, and **18 s** behind 290 s of log; mostly replay. [Details](lazy-restore.md) | 15 and 7 s |
-| Write and read p99 during that download | 71-114 and 59-126; the worst second had 303 | 100 and 150 |
-| All seven wiped, 2 GB at 0.3x | Serve after 6 s; 22% of reads fail at first; no lease lost | |
-| Next checkpoint after that | 20 s | 60 s at 20 GB |
-| Checkpoint uploads after a bulk load | **18-24 MB/s, slower than 0.3** ([6.48](bugs/6.48-uploads-slow-after-bulk-load.md)) | Keep up |
-| 50 GB and 50 million keys; 20 GB in 8 GiB | Not measured | |
-| Pause of a move at 1x, with 3 GB, one run | 1.6 and 2.6 s without a write; the slowest took **6.0 s**, before a fix | 5 s at 20 GB |
-| 40,000 services; 35 and 100 real members at that load | Not measured | 120 ms |
-| Connections of an 8 GiB member | A limit of 50,992; 12,000 were opened | 50,000 |
-| Largest upload; zone crossings, simulated | 2.8 times the log; 2.4. On slow hops the p99 rises by up to 30 ms | 3; 2 |
+| First answer after a wipe, 20 GB at 125 MB/s | 13.4 and 14.5 s. [Details](lazy-restore.md) | 15 s |
+| The same at 750 MB/s | **9.1 s**, bound by apply | 7 s |
+| Write and read p99 during that download | 78-97 and 77-145 in the median second; the worst second of a busier run had **704 and 802** | 100 and 150 |
+| All data local | 1.21 times the size over the link's rate | 1.25 |
+| All seven wiped, 20 GB at 1x | Served after 31-32 s on a saturated machine, and **two thirds of the calls failed**. It ran out of memory before the leases were checked | No lease lost |
+| Next checkpoint after a wipe | 41-43 s | 60 s |
+| [50 million keys](many-keys.md), with 15 GB | 4x sustained; a wiped member serves after 11-24 s. **50 GB was not run** | |
+| 20 GB in 8 GiB | A p99 of 158-160 at 4x | |
+| [Pause of a move](move.md) at 1x, 20 GB, three members | 3.4 s without a write; the slowest took **6.5 s**, before a fix | 5 s |
+| [40,000 services](growth-target.md) on 35 VMs, 10 minutes | **295 / 7,537, and 25% of the writes failed**; no wrong answer. The VMs' network is the limit, and their idle p99 is 133-158. A quarter of the load ran without an error | 120 ms |
+| A zone is killed, or the store stalls, at that load | **231 leases expired** after late renewals; none | None |
+| One change to 40,000 watchers | 176 at p99 when otherwise idle; **2,949** at the full rates | 200 ms |
+| 100 members on one machine | **Did not recover** from a stall, before the fix of 1.81 | |
+| Connections of an 8 GiB member | A limit of 50,992 | 50,000 |
+| Largest upload; zone crossings, simulated | 2.8 times the log; **2.4**. On slow hops the p99 rises by up to 30 ms | 3; 2 |
 | Home p99 beside a distant region, simulated | At most 4% more | 5% |
-| Monitoring by 4,000 proxies, from 1,000 | 5% of the members' cores, but **a quarter of their CPU time** at 1x | 5% |
-| The mirrored log | Not begun | |
+| [Monitoring by 4,000 proxies](client-monitoring.md) at 1x | 4-5% more CPU time, which is within the noise | 5% |
 
 ## Independent checks
 
@@ -65,14 +72,13 @@ Nobody has checked the narrow trees, distant members, the changes for CPU time o
 
 ## Losses that remain
 
-- 250,000 leases on two cores: 0-180 channels close after an outage, and **245 leases expired** in one run while both cores were saturated by grants ([3.21](bugs/3.21-renewal-burst-outruns-cpu.md)).
-- The rolling upgrade of seven members under faults at 95% of 1x had no wrong answer, but 23 of 140 stock clients closed their keep-alive channel, and an overloaded run lost 664 leases, unexplained. It has not been repeated since flow control.
+- 250,000 leases on two cores, which the clients share: **0, 97 and 2,384 leases expired** in three runs, because `clientv3` gave up on its first renewal ([3.21](bugs/3.21-renewal-burst-outruns-cpu.md)). The same runs lost 2,553-7,341 before grants were paced.
+- The [rolling upgrade](upgrade-under-load.md) of seven members at 1x, under 14 faults, had no wrong answer, closed channel or lost lease, in one run. Before flow control, one run closed 23 of 140 channels and an overloaded one lost 664 leases; neither recurred, and neither is explained.
 
 ## Tests that became looser
 
-- `TestFaultsOnRealStores` gives the two emulators `--put-budget 25`. They failed at the default on the shared machine ([1.54](bugs/1.54-store-that-queues.md)), and had passed before the size checks and the reserve.
-- The simulation allows unlinked groups 20 s to recover instead of 5 s. About one fresh capped seed in 150 still fails.
-- The log's peer and tree faults run only at feature version 5, although every upgrade passes through 4. Its overload tests use a model of admission.
+- The simulation allows unlinked groups 20 s to recover instead of 5 s. With 5 s, 10 of 260 seeds fail.
+- At feature version 4, six of the log's peer and tree faults are expected failures (1.60). Its overload tests use a model of admission.
 - `TestThrottlingSeldomExpiresTailCheck` and `TestEventsAreBoundedAndChangeNoResult` bound a mean or a sum over seeds, and `TestRequestTakesEffectAtMostOnce` allows a later eviction.
 - `TestDamagedLocalDiskCostsNoAnswer` no longer requires a restore after half of a manifest is cut, because a member once replayed correctly from that earlier state. A new case, without a whole record, requires one.
 - The planted bug `download-takes-hole-as-local` may also be caught as a failure to serve after the final wipe.
@@ -80,15 +86,12 @@ Nobody has checked the narrow trees, distant members, the changes for CPU time o
 
 ## Other open cases
 
-- With 21 real members on saturated links, followers change parents 2-4 times a second, for an unknown reason.
-- `TestCoreStaysNearTheStore` and `TestStragglerStopsRacingUntilItsLinkRecovers` pass with little margin, and `TestFixedSeeds` reaches the correction of the date by chance. 1.40 no longer shows, for an unknown reason.
-- A body limit that is added while members run still stalls writes. A full bucket stays full if all members are stopped.
-- SIGTERM takes 5 s while apply waits for a value. `top` counts denied puts as writes. A named pipe as `--cacert` times out.
-- Extreme values of numeric flags are tested for `serve` and `proxy`, but not for the tools.
+- `TestStragglerStopsRacingUntilItsLinkRecovers` fails 4 of 20 other seeds, and `TestTreeFaults/whole-core-dies` comes near its limit in some. 1.40 no longer shows, for an unknown reason.
+- Cold reads beyond the budget can make a partial member refuse writes ([6.51](bugs/6.51-cold-reads-overload-partial-member.md)).
+- Under a body limit that is added while members run, checkpoints can fail, and so can small writes beside a large one (10.1, 10.2). A full bucket stays full if all members are stopped.
 - Open watches of stock clients do not move to an added member. A split `revert` ignores the original transactions.
 - A restore refuses the UUIDv7 request IDs of a client whose clock is behind (6.9), and a step of the store's date can delete member records (6.40).
 - After a raise that follows a wrong date, `--at` once refused a time with wrong bounds. `TestRestartedAuthorResumesItsUpload/seed-3` failed on one intermediate commit, for an unknown reason.
-- A few allowances for 0.1 and 0.2 remain in `client` and `api`.
 
 ## Reproduction cases that no longer apply
 
