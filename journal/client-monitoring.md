@@ -33,3 +33,15 @@ The first version let packed streams decide about a move separately, and each re
 
 For 4,000 proxies that is 4.7-5.2% of seven members' 56 cores, so the target is at best just met. Against the 11 cores that the reference load uses, it is 24-26%, and missed.
 The factor of four is an extrapolation. Busy members and streams with events were not measured. By count, what remains is the check of the lag, the heartbeats and the progress requests; this version was not profiled.
+
+## Beside the reference load
+
+The extrapolation above overstates the cost, presumably because a busy member needs no wake-up for a probe. Seven members on separate VMs carried 1x, and 4,000 proxies with 14 silent streams ran on 40 others. Each figure is a run of 20 s:
+
+| | Cores of seven members | Packets that a member receives a second |
+|---|---|---|
+| No proxies | 11.2, 10.7 | 22,000 |
+| **4,000 proxies** | 11.7, 11.2 | 30,000-31,000 |
+| The same, if heartbeats carry the revision and a second member's replace the probes of the lag | 11.5, 11.7 | 29,000-31,000 |
+
+The proxies add about 0.5 core, or 4-5%. Equal runs differ by as much, so **the target of 5% is neither shown to be met nor missed**. The last design gained nothing that these runs could show, and was removed; 79161673 has it.
