@@ -66,9 +66,10 @@ One run each. The restores ran on a shared machine, at a load average of 30-80.
 | [Downloads and moves](download-and-move-check.md) | Stale reads after a missed move; a fork from a partly deleted source; a whole database replaced by a partial one; a move from a full bucket | Three fixed and confirmed; 6.47 is open |
 | [Identity check, flow control, isolation](log-mechanisms-check.md) | Congestion ended stock sessions | Fixed and confirmed |
 | [Drivers, operator calls, mutex](access-check.md) | Two owners of `client.Mutex` under a namespace; a `TryLock` that kept its key; five smaller ones | Those two fixed and confirmed |
+| [The later changes of leases, races, replay and limits](latency-and-lease-changes-check.md) | No loss or wrong answer in about 210 faults; two limits of the oversized write | 10.1 and 10.2 are open |
 | Leases, dates and the upgrade, before flow control | 18 | The wrong answers are fixed, or are documented limits |
 
-Nobody has checked the narrow trees, distant members, the changes for CPU time or the freeing of a full bucket on processes. The chart and the console were only read.
+Nobody has aimed a check at the narrow trees or distant members. The chart and the console were only read.
 
 ## Losses that remain
 
@@ -82,6 +83,7 @@ Nobody has checked the narrow trees, distant members, the changes for CPU time o
 - `TestThrottlingSeldomExpiresTailCheck` and `TestEventsAreBoundedAndChangeNoResult` bound a mean or a sum over seeds, and `TestRequestTakesEffectAtMostOnce` allows a later eviction.
 - `TestDamagedLocalDiskCostsNoAnswer` no longer requires a restore after half of a manifest is cut, because a member once replayed correctly from that earlier state. A new case, without a whole record, requires one.
 - The planted bug `download-takes-hole-as-local` may also be caught as a failure to serve after the final wipe.
+- `TestFaultsOnRealStores` runs `check-store` after the load, not beside it. The prober's test has a longer warm-up, and the test of paced grants sets counters instead of sending renewals.
 - Nobody has reviewed the changed setups of the tests of an isolated watch, a distant follower, lease eviction and rebalancing.
 
 ## Other open cases
@@ -89,6 +91,7 @@ Nobody has checked the narrow trees, distant members, the changes for CPU time o
 - `TestStragglerStopsRacingUntilItsLinkRecovers` fails 4 of 20 other seeds, and `TestTreeFaults/whole-core-dies` comes near its limit in some. 1.40 no longer shows, for an unknown reason.
 - Cold reads beyond the budget can make a partial member refuse writes ([6.51](bugs/6.51-cold-reads-overload-partial-member.md)).
 - Under a body limit that is added while members run, checkpoints can fail, and so can small writes beside a large one (10.1, 10.2). A full bucket stays full if all members are stopped.
+- `TestRandomFaults/access` cannot pass with `-through-proxy`, because that workload never uses the proxy.
 - Open watches of stock clients do not move to an added member. A split `revert` ignores the original transactions.
 - A restore refuses the UUIDv7 request IDs of a client whose clock is behind (6.9), and a step of the store's date can delete member records (6.40).
 - After a raise that follows a wrong date, `--at` once refused a time with wrong bounds. `TestRestartedAuthorResumesItsUpload/seed-3` failed on one intermediate commit, for an unknown reason.
