@@ -85,3 +85,12 @@ With stock clients, capped links and a load average of 26-100, one run each, bef
 |---|---|---|---|---|
 | 35, 200 Mbit/s, 3 MB/s | 102-110 | Normal after 10 s | 101 | 0 |
 | 100, 100 Mbit/s, 1 MB/s | 1,300-2,500, in wide trees | Not normal after 19 s. All keep-alive channels closed | The trees narrowed, and it fell to 150-320 | 0 |
+
+The four reproduction cases of a distant region, the connection limit and an isolated zone passed three times each, at a load average of 19-35. The near clients' write p99 was 77-80.
+At a load average of 70, the two of a distant region had failed their limits on latency, with a p99 of 189 and 247.
+
+## A member that returns to the core
+
+`TestStragglerStopsRacingUntilItsLinkRecovers` expects over 10 claims and gets 14; 3 of 16 seeds fail. In 6 of them the member sees an entry of a core member that it has not heard yet,
+takes that one for foreign, and halves its claims for 3 s. Counting no claimant as foreign for 250 ms after joining gave 23 claims, and 15 of 16 seeds passed.
+That change is not merged: with it, no fixed seed of the simulation draws the trigger "one slow link".
