@@ -130,6 +130,26 @@ Traces of real members and of failing seeds showed these causes. The changes wer
 | Sessions ended in a stall that all members had | Each took itself for bypassed | Streams stay for up to 4 s while the group is congested |
 | A store's queue grew without a bound | [1.54](bugs/1.54-store-that-queues.md) | The request rate follows its latency |
 
+### Results
+
+On an otherwise idle 32-core machine, with two to seven clusters at once. Bursts offer five times the sustained rate for 15 s, and stalls and drops last 5 s. The sustained rates are from a shared machine, before the last two changes.
+The three sizes had not been tuned on, except that stalls with 21 members prompted those changes: saturated members keep racing beside followers, and a window's doubling is limited only after a recent queue.
+
+| Members, Mbit/s, load in MB/s | Sustains; commits in a burst, MB/s | Normal p99 after burst / stall / drop, s | Sessions lost |
+|---|---|---|---|
+| 7, 45, 1.1 | 2.5; 3.9 | 2 / 3 / 2 | 0 |
+| 21, 120, 1.6 | 4.3; 6.9 | 5 / 4, 3, 3 / 1 | 0 |
+| 35, 180, 1.8 | 6.3; 8.9 | 2 / 3, 4 / 4 | 0 |
+| 7 with 400 ms of buffer | 3.7 in a burst | 2 | 0 |
+| 7 through the proxy | 3.5-3.8 in a burst | **8**, 4, 5 | 0 |
+| 5, 30, 0.5, bursts of 1.4 MB values | 1.7-2.1 in a burst | **9**, 4, and 3 with one outlier in the ninth second | 0 |
+| 5, 80, 1, three uplinks at 3 Mbit/s for 24 s | | 1, 1, 1 | 0 |
+
+- In six of the nine runs with 21 or 35 members, the p99 before the trigger was 0.5-5 s, so "normal" means below 500 ms there. The clusters had just started, several at once. The cause was not traced.
+- On a shared machine, stalls with 21 members took 4-7 s, and once over 12 s before the last two changes. The earlier code took 4 s in one run.
+- After a stall of 5 s, the renewals of one channel were up to 10.2 s apart, so a TTL of 10 s has no slack.
+- The two original collapses passed three times each.
+
 ### Unlinked groups
 
 The measure is the share of seeds with unlinked groups that miss the strict limit of 5 s, without the other faults. Samples of 55-260 seeds leave an error of several points.
@@ -146,6 +166,7 @@ Before the changes, 6 of 170 missed it **without any overload**, because the pol
 | Also: two overdue downloads of any positions count as a queue, and the intake holds a quarter of a window (kept) | 10 of 260 fresh seeds | 3 of 55 |
 
 So the limit for such groups stays at 20 s. Nine of those ten seeds have peer links that work in part, mostly with lost or delayed messages, and were not traced.
+With that limit and all faults, 700 fresh capped seeds passed, before the last two changes.
 
 ## Leases
 
