@@ -24,14 +24,15 @@ The first working version had 274-291 / 590-631 for writes and 124-137 / 260-274
 
 ## Flow control
 
-[Details](flow-control.md). Shared, one run each, before the last fixes.
+[Details](flow-control.md). Several clusters at once on 32 cores. In 6 of 9 runs with 21 or 35 members the p99 was 0.5-5 s before the trigger, so "normal" there means below 500 ms.
 
 | | Now | Target |
 |---|---|---|
-| Normal p99 after a burst, a stall or a drop of bandwidth; 7, 21 and 35 members | 1-4 s; **9 s** after one stall. **7-8 s** with large values, deep buffers or the proxy | 5 s |
-| Committed at five times the capacity | 114-143% of the sustained rate | 80% |
-| Renewed leases lost | None. The test bed renews again after a closed channel, and **19 of 140 channels close** on links of 3 Mbit/s | None |
-| `burst-then-collapse`; `outage-then-collapse` | 3 of 3; 2 of 2. Both failed at a load average of 200-450 | 3 each |
+| Normal p99 after a burst, a stall or a drop of bandwidth; 7, 21 and 35 members | 1-5 s, and **4-7 s** after a stall of 21 on a shared machine. **4-9 s** with large values or the proxy | 5 s |
+| Committed at five times the capacity | 141-160% of the sustained rate | 80% |
+| Renewed leases lost | None, and no closed channel, in 22 runs | None |
+| `burst-then-collapse`; `outage-then-collapse` | 3 of 3; 3 of 3 | 3 each |
+| The four cases of the fleet | 3 of 3 each. Both cases of a distant region failed at a load average of 70 | |
 | `paused-member-loses-leases`; `congestion-loses-leases`, idle | 3 of 3; 3 of 3 | 3 each |
 | 400,000 leases on four cores through an outage; 600 logins after a restart, idle | None lost in three runs; none in two | None |
 
@@ -69,7 +70,7 @@ One run each. The restores ran on a shared machine, at a load average of 30-80.
 | [The later changes of leases, races, replay and limits](latency-and-lease-changes-check.md) | No loss or wrong answer in about 210 faults; two limits of the oversized write | 10.1 and 10.2 are open |
 | Leases, dates and the upgrade, before flow control | 18 | The wrong answers are fixed, or are documented limits |
 
-Nobody has aimed a check at the narrow trees or distant members. The chart and the console were only read.
+Nobody has aimed a check at the narrow trees or distant members, or tried to cause a collapse since the last changes of flow control. Its `TRM` marker has not been run beside 0.3 on congested links. The chart and the console were only read.
 
 ## Losses that remain
 
@@ -79,7 +80,7 @@ Nobody has aimed a check at the narrow trees or distant members. The chart and t
 ## Tests that became looser
 
 - The simulation allows unlinked groups 20 s to recover instead of 5 s. With 5 s, 10 of 260 seeds fail.
-- At feature version 4, six of the log's peer and tree faults are expected failures (1.60). Its overload tests use a model of admission.
+- At feature version 4, eight of the log's peer and tree faults are expected failures (1.60). Its overload tests use a model of admission.
 - `TestThrottlingSeldomExpiresTailCheck` and `TestEventsAreBoundedAndChangeNoResult` bound a mean or a sum over seeds, and `TestRequestTakesEffectAtMostOnce` allows a later eviction.
 - `TestDamagedLocalDiskCostsNoAnswer` no longer requires a restore after half of a manifest is cut, because a member once replayed correctly from that earlier state. A new case, without a whole record, requires one.
 - The planted bug `download-takes-hole-as-local` may also be caught as a failure to serve after the final wipe.
