@@ -1,0 +1,151 @@
+package mirror
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+var firstKey = logformat.FormatKey(1)
+
+func TestEntryOnlyInHeadIsVacantUntilLoserCopiesIt(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startMembers(1)[0]
+		f.buckets[headURL].Set(firstKey, []byte("dead winner"))
+		_, err := f.startProcess(RoleReader).Get(f.ctx, firstKey)
+		require.ErrorIs(t, err, objectstore.ErrNotFound)
+		assert.Empty(t, f.listPositions(p, 0, 0))
+
+		require.ErrorIs(t, p.Create(f.ctx, firstKey, []byte("loser")), objectstore.ErrExists)
+		body, err := p.Get(f.ctx, firstKey)
+		require.NoError(t, err)
+		assert.Equal(t, "dead winner", string(body))
+	})
+}
+
+func TestMemberRepairsTailThatLostOneEntry(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startMembers(1)[0]
+		f.createEntries(p, 1, 1)
+		f.buckets[tailURL].Remove(firstKey)
+		body, err := p.Get(f.ctx, firstKey)
+		require.NoError(t, err)
+		assert.Equal(t, firstKey, string(body))
+		assert.Equal(t, []string{firstKey}, f.buckets[tailURL].ListKeys(logformat.KeyPrefix))
+	})
+}
+
+func TestWinInHeadLosesToSurvivingTail(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startMembers(1)[0]
+		f.setSurvivor(tailURL)
+		f.buckets[tailURL].Set(firstKey, []byte("after the failover"))
+		assert.ErrorIs(t, p.Create(f.ctx, firstKey, []byte("stale")), objectstore.ErrExists)
+	})
+}
+
+func TestProcessThatMissedFailoverFindsEntriesOfHead(t *testing.T) {
+	for name, read := range map[string]func(*fixture, *process){
+		"read": func(f *fixture, p *process) {
+			_, err := p.Get(f.ctx, firstKey)
+			assert.NoError(t, err)
+		},
+		"read without the head's answer": func(f *fixture, p *process) {
+			p.clients[headURL].Outage = simstore.OutageRefuse
+			_, err := p.Get(f.ctx, firstKey)
+			assert.ErrorIs(t, err, simstore.ErrConnectionReset)
+		},
+		"listing": func(f *fixture, p *process) { assert.Equal(t, []uint64{1}, f.listPositions(p, 0, 0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				p := f.startMembers(1)[0]
+				f.setSurvivor(headURL)
+				f.buckets[headURL].Set(firstKey, []byte("acknowledged"))
+				read(f, p)
+			})
+		})
+	}
+}
+
+func TestEmptiedBucketShowsNoVacancy(t *testing.T) {
+	for _, test := range []struct{ survivorURL, emptiedURL string }{{"", headURL}, {"", tailURL}, {headURL, headURL}, {tailURL, tailURL}} {
+		t.Run(test.survivorURL+" "+test.emptiedURL, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				if test.survivorURL != "" {
+					f.setSurvivor(test.survivorURL)
+				}
+				p := f.startMembers(1)[0]
+				f.createEntries(p, 1, 1)
+				f.emptyBucket(test.emptiedURL)
+				_, err := p.Get(f.ctx, firstKey)
+				assert.NotErrorIs(t, err, objectstore.ErrNotFound)
+				assert.Error(t, p.ConfirmBuckets(f.ctx, f.Now()))
+			})
+		})
+	}
+}
+
+func TestLossOfLastCopyIsContradiction(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startMembers(1)[0]
+		f.emptyBucket(tailURL)
+		f.sleep(4 * time.Second)
+		require.Nil(t, p.contradiction)
+		require.Equal(t, []string{headURL}, p.GetStatus().ActiveURLs)
+
+		f.emptyBucket(headURL)
+		f.sleep(time.Minute)
+		require.NotNil(t, p.contradiction)
+		assert.Equal(t, cluster.IdentityKey, p.contradiction.Key)
+		assert.Empty(t, f.buckets[headURL].ListKeys(cluster.IdentityKey), "a new marker would hide the loss")
+		assert.Zero(t, p.GetBoundary())
+	})
+}
+
+func TestReaderUsesWorkingBucketAndWritesNothing(t *testing.T) {
+	for _, failedURL := range []string{headURL, tailURL} {
+		t.Run(failedURL, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				for _, url := range []string{headURL, tailURL} {
+					f.buckets[url].Set(firstKey, []byte("entry"))
+				}
+				f.buckets[failedURL].Outage = simstore.OutageDropRequests
+				p := f.startProcess(RoleReader)
+				require.NoError(t, p.ConfirmBuckets(f.ctx, f.Now()))
+				assert.Equal(t, []uint64{1}, f.listPositions(p, 0, 0))
+				_, err := p.Get(f.ctx, logformat.FormatKey(2))
+				assert.ErrorIs(t, err, objectstore.ErrNotFound)
+				for _, client := range []*simstore.Client{p.mainClient, p.clients[headURL], p.clients[tailURL]} {
+					assert.Zero(t, client.RequestCounts[simstore.OperationPut]+client.RequestCounts[simstore.OperationCreate])
+				}
+			})
+		})
+	}
+}
+
+func TestUnknownFormatOfRouteOrRegisterIsRefused(t *testing.T) {
+	for _, key := range []string{formatRouteKey(1), registerPrefix + "00000000000000000000"} {
+		runFixture(t, func(f *fixture) {
+			f.main.Set(key, []byte(`{"format_version":2}`))
+			_, err := f.startProcess(RoleReader).ReadStatus(f.ctx)
+			assert.ErrorContains(t, err, "has format version 2")
+		})
+	}
+}
+
+func TestDeletedRouteShowsNoVacancy(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.createEntries(f.startProcess(RoleWriter), 1, 20)
+		f.main.Remove(formatRouteKey(2))
+		_, err := f.startProcess(RoleReader).Get(f.ctx, logformat.FormatKey(2*testSegmentSize))
+		assert.NoError(t, err)
+	})
+}

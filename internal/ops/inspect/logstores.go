@@ -1,0 +1,79 @@
+package inspect
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/nilvane/tailrace/internal/base/commandline"
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
+	"github.com/nilvane/tailrace/internal/replica/registry"
+)
+
+// LogStoreStatus describes a log that has buckets of its own.
+type LogStoreStatus struct {
+	// ExpectedURLs are the configured log stores, and ActiveURLs those that take the entries from Boundary on.
+	ExpectedURLs []string `json:"expected"`
+	ActiveURLs   []string `json:"active"`
+	Boundary     uint64   `json:"boundary"`
+	// IsComplete is set if ActiveURLs are the expected ones.
+	IsComplete bool `json:"complete"`
+	// Loss is empty unless the end of the log is in none of the log stores.
+	Loss string `json:"loss,omitempty"`
+	// Requests has the log stores' list prices, with their charges for bytes.
+	Requests RequestStatus `json:"requests"`
+}
+
+// describeLogStores returns nil if the log is in the cluster's own prefix.
+func (b *Bucket) describeLogStores(ctx context.Context) (*LogStoreStatus, error) {
+	if b.LogLoss != nil {
+		return &LogStoreStatus{ExpectedURLs: b.Identity.Log.ListURLs(), Loss: b.LogLoss.Error()}, nil //nolint:nilerr // The loss is the status.
+	} else if !b.Identity.Log.IsSeparate() {
+		return nil, nil
+	}
+	status, err := b.LogStore.ReadMirrorStatus(ctx)
+	return &LogStoreStatus{ExpectedURLs: status.ExpectedURLs, ActiveURLs: status.ActiveURLs, Boundary: status.Boundary, IsComplete: status.IsComplete()}, err
+}
+
+func (l *LogStoreStatus) addRequests(record registry.Record) {
+	l.Requests.PutsPerSecond += record.Statistics[registry.LogPutRateStatistic]
+	l.Requests.GetsPerSecond += record.Statistics[registry.LogGetRateStatistic]
+	l.Requests.DollarsPerMonth += record.Statistics[registry.LogCostRateStatistic] * pricing.SecondsPerMonth
+}
+
+// NeedsEarlierLogStores reports whether a member may have to replay entries from before the last change of the log stores.
+func (s Status) NeedsEarlierLogStores() bool {
+	if s.LogStores == nil || s.LogStores.Boundary == 0 {
+		return false
+	}
+	coveringCount := 0
+	for _, described := range s.Checkpoints {
+		if described.Position >= s.LogStores.Boundary && !described.IsDamaged {
+			coveringCount++
+		}
+	}
+	return coveringCount < 2
+}
+
+func (s Status) writeLogStores(output io.Writer) {
+	l := s.LogStores
+	if l == nil {
+		return
+	}
+	formatURLs := func(urls []string) string { return commandline.EscapeText(strings.Join(urls, " and ")) }
+	switch {
+	case l.Loss != "":
+		fmt.Fprintf(output, "\nLog stores\tLOST: %s", commandline.EscapeText(l.Loss))
+	case !l.IsComplete:
+		fmt.Fprintf(output, "\nLog stores\tDEGRADED: new entries go to %s, expected %s", formatURLs(l.ActiveURLs), formatURLs(l.ExpectedURLs))
+	case len(l.ActiveURLs) == 1:
+		fmt.Fprintf(output, "\nLog stores\t%s, without a mirror", formatURLs(l.ActiveURLs))
+	default:
+		fmt.Fprintf(output, "\nLog stores\t%s, mirrored", formatURLs(l.ActiveURLs))
+	}
+	if s.NeedsEarlierLogStores() {
+		fmt.Fprintf(output, " from position %d; the earlier log stores are needed until two checkpoints are above it", l.Boundary)
+	}
+	fmt.Fprintf(output, "\nLog requests\t%.1f PUT/s, %.1f GET/s: about $%.0f a month", l.Requests.PutsPerSecond, l.Requests.GetsPerSecond, l.Requests.DollarsPerMonth)
+}
