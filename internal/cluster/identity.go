@@ -26,8 +26,6 @@ const (
 	maxSegmentSize = 1 << 20
 
 	formatVersion = 1
-	// layoutFormatVersion is for a separate log, which an older release would look for in the cluster's own prefix.
-	layoutFormatVersion = 2
 )
 
 var (
@@ -46,7 +44,7 @@ var (
 	errUnknownVersion = errors.New("unknown format version (upgrade tailrace)")
 )
 
-// Identity is what all members of a cluster must agree on. Only PeerCA and the URLs and Generation of Log ever change.
+// Identity is what all members of a cluster must agree on. Only PeerCA ever changes.
 type Identity struct {
 	// ClusterID is random and never 0.
 	ClusterID uint64 `json:"cluster_id,string"`
@@ -61,8 +59,6 @@ type Identity struct {
 	IsSeeded bool `json:"seeded,omitempty"`
 	// Origin is set in the target of a move. Releases up to 0.3 ignore and omit it.
 	Origin Origin `json:"moved_from,omitzero"`
-	// Log is the zero value unless the log has buckets of its own.
-	Log LogLayout `json:"log,omitzero"`
 }
 
 // GetFirstPosition returns the lowest position that can have an entry, or the seed's own.
@@ -79,8 +75,6 @@ type identityObject struct {
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// IsAwaited accompanies IsIncomplete.
 	IsAwaited StartPolicy `json:"awaited,omitempty"`
-	// LogOwnerURL is set in a LogMarker.
-	LogOwnerURL string `json:"log_of,omitempty"`
 	Identity
 }
 
@@ -105,7 +99,7 @@ func (i Identity) validate() error {
 		return err
 	}
 	_, err := i.PeerCA.parse()
-	return cmp.Or(err, i.Log.validate())
+	return err
 }
 
 // Initialize writes identity to an empty prefix. Of several concurrent calls
@@ -129,9 +123,7 @@ func (o identityObject) encode() ([]byte, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	if o.FormatVersion = formatVersion; o.Log.IsSeparate() {
-		o.FormatVersion = layoutFormatVersion
-	}
+	o.FormatVersion = formatVersion
 	return json.MarshalIndent(o, "", "  ")
 }
 
@@ -163,7 +155,7 @@ func CheckVacant(ctx context.Context, store objectstore.Backend) error {
 	}
 	switch body, err := retry.GetBounded(ctx, store, IdentityKey); {
 	case err == nil:
-		if _, err := decodeIdentity(body); errors.Is(err, errIncomplete) || errors.Is(err, errIsLogStore) {
+		if _, err := decodeIdentity(body); errors.Is(err, errIncomplete) {
 			return err
 		}
 		return ErrAlreadyInitialized
@@ -225,17 +217,11 @@ func decodeIdentity(body []byte) (Identity, error) {
 	var object identityObject
 	err := json.Unmarshal(body, &object)
 	// Unmarshal skips a field of another type, so the version is known even then.
-	if object.FormatVersion != formatVersion && object.FormatVersion != layoutFormatVersion && (err == nil || object.FormatVersion != 0) {
-		return Identity{}, fmt.Errorf("%w: found %d, expected %d or %d", errUnknownVersion, object.FormatVersion, formatVersion, layoutFormatVersion)
+	if object.FormatVersion != formatVersion && (err == nil || object.FormatVersion != 0) {
+		return Identity{}, fmt.Errorf("%w: found %d, expected %d", errUnknownVersion, object.FormatVersion, formatVersion)
 	}
 	if err != nil {
 		return Identity{}, err
-	}
-	if object.LogOwnerURL != "" {
-		return Identity{}, fmt.Errorf("%w, whose --store is %q", errIsLogStore, object.LogOwnerURL)
-	}
-	if object.Log.IsSeparate() != (object.FormatVersion == layoutFormatVersion) {
-		return Identity{}, fmt.Errorf("%w: version %d has a log layout, and no other has", errUnknownVersion, layoutFormatVersion)
 	}
 	if object.IsIncomplete {
 		return Identity{}, object.IsAwaited.getError()

@@ -22,7 +22,6 @@ import (
 	"github.com/nilvane/tailrace/internal/api"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/log/logstore/logbuckets"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 	"github.com/nilvane/tailrace/internal/replica/datadir"
@@ -48,8 +47,7 @@ type member struct {
 	registry *registry.Registry
 	peers    peerLinks
 	// openStore is nil in a member that stops at a seal.
-	openStore  StoreOpener
-	logBuckets logbuckets.Pool
+	openStore StoreOpener
 	// targetTest must pass before the log runs.
 	targetTest targetTest
 	// followLog is runGenerations, except in a log-only member.
@@ -70,8 +68,7 @@ func Run(ctx context.Context, config Config, store objectstore.Backend, openStor
 		return err
 	}
 	m := &member{config: config, logger: logger, store: store, openStore: openStore}
-	m.followLog, m.logBuckets.Open = m.runGenerations, logbuckets.OpenFunc(openStore)
-	defer m.logBuckets.CloseConnections()
+	m.followLog = m.runGenerations
 	if err := m.divideResources(); err != nil {
 		return err
 	}
@@ -143,9 +140,6 @@ func deriveName(clientURL string) (string, error) {
 func (m *member) waitForStore(ctx context.Context) (move cluster.Move, err error) {
 	for isAwaitingCutOver := false; ; {
 		if m.identity, err = cluster.Load(ctx, m.store); err == nil {
-			err = m.identity.Log.CheckStoreURL(m.store.Location())
-		}
-		if err == nil {
 			if move, err = m.findSealedMove(ctx); move.ID != 0 {
 				return move, err
 			}

@@ -31,9 +31,6 @@ func (s *Store) CreateEntry(ctx context.Context, position uint64, body []byte) e
 
 // FetchIdentity is one attempt of CheckIdentity. WaitForIdentity shares it.
 func (s *Store) FetchIdentity(ctx context.Context) error {
-	if s.mirror != nil {
-		return s.fetchMarkers(ctx)
-	}
 	s.identity.mutex.Lock()
 	s.identity.startedAt = s.bucket.Scheduler.Now()
 	s.identity.mutex.Unlock()
@@ -72,7 +69,7 @@ func (s *Store) TakeFetchFailure() bool { return s.hasReadFailed.Swap(false) }
 // TestCreateOnly passes the result of selftest.CheckOverwriteRefused for the log's bucket to report.
 // It then deletes the test object, even if ctx has ended. One that remains is harmless.
 func (s *Store) TestCreateOnly(ctx context.Context, report func(error)) {
-	tasks, store := s.bucket.Scheduler, s.GuardMutations(s.chooseTestedBucket())
+	tasks, store := s.bucket.Scheduler, s.GuardMutations(s.bucket.Store)
 	key := objectstore.FormatSelfTestKey(fmt.Sprintf("%016x%016x", tasks.Uint64(), tasks.Uint64()))
 	testContext, cancelTest := tasks.WithTimeout(ctx, 2*s.bucket.Timeout)
 	report(selftest.CheckOverwriteRefused(testContext, store, key, tasks.Sleep))

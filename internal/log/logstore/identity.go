@@ -69,25 +69,16 @@ func (c *identityChecker) checkIdentity(ctx context.Context) error {
 	case json.Unmarshal(object, &stored) == nil && stored.ClusterID != c.clusterID:
 		evidence = fmt.Sprintf("names cluster %x instead of %x, so the prefix was initialised again", stored.ClusterID, c.clusterID)
 	}
-	if evidence != "" {
-		c.setFailure(&objectstore.ContradictionError{Key: cluster.IdentityKey, Evidence: evidence})
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.confirmedAt = max(c.confirmedAt, sentAt)
+	if c.confirmedAt = max(c.confirmedAt, sentAt); evidence != "" && c.failure == nil {
+		c.failure = &objectstore.ContradictionError{Key: cluster.IdentityKey, Evidence: evidence}
+		c.failed.Open()
+	}
 	c.recentLatencies = [2]time.Duration{c.recentLatencies[1], c.scheduler.Now() - sentAt}
 	c.answered.Open()
 	c.answered = c.scheduler.NewLatch()
 	return nil
-}
-
-func (c *identityChecker) setFailure(failure *objectstore.ContradictionError) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.failure == nil {
-		c.failure = failure
-		c.failed.Open()
-	}
 }
 
 func (c *identityChecker) getFailure() error {
@@ -165,10 +156,6 @@ func (s *Store) CheckIdentity(ctx context.Context) error {
 
 // WaitForIdentity is CheckIdentity with hedged requests. It shares any check that was sent at or after since.
 func (s *Store) WaitForIdentity(ctx context.Context, since time.Duration) error {
-	s.identity.startCheck(since)
-	if err := s.waitForMarkers(ctx, since); err != nil {
-		return err
-	}
 	return s.identity.waitForCheck(ctx, since)
 }
 

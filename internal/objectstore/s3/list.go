@@ -18,45 +18,30 @@ func (b *backend) List(ctx context.Context, prefix string, limit int) ([]objects
 }
 
 // ListAfter implements objectstore.Store.
-func (b *backend) ListAfter(ctx context.Context, prefix, afterKey string, limit int) (objects []objectstore.ObjectInfo, err error) {
+func (b *backend) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
 	finishListing := b.recentPuts.BeginListing()
-	if b.isDirectoryBucket() {
-		objects, err = b.walkDirectories(ctx, prefix, afterKey, limit)
-	} else {
-		objects, err = b.listInOrder(ctx, prefix, afterKey, limit)
-	}
-	finishListing(objects)
-	return objects, err
-}
-
-func (b *backend) listInOrder(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
 	input := &awss3.ListObjectsV2Input{Bucket: &b.location.Bucket, Prefix: b.qualifyKey(prefix)}
 	if afterKey != "" {
 		input.StartAfter = b.qualifyKey(afterKey)
 	}
-	return storehttp.CollectPages(limit, func(token string, remainingCount int) (storehttp.Page, error) {
+	objects, err := storehttp.CollectPages(limit, func(token string, remainingCount int) (page storehttp.Page, err error) {
 		if token != "" {
 			input.ContinuationToken = &token
 		}
 		if remainingCount > 0 {
 			input.MaxKeys = aws.Int32(int32(min(remainingCount, maxKeysPerRequest)))
 		}
-		var page listingPage
-		err := b.sendRequest(storehttp.OperationList, prefix, func() (err error) {
+		err = b.sendRequest(storehttp.OperationList, prefix, func() (err error) {
 			page, err = b.fetchPage(ctx, input)
 			return err
 		})
-		return page.Page, err
+		return page, err
 	})
+	finishListing(objects)
+	return objects, err
 }
 
-// listingPage has directories only if the request had a delimiter.
-type listingPage struct {
-	storehttp.Page
-	directories []string
-}
-
-func (b *backend) fetchPage(ctx context.Context, input *awss3.ListObjectsV2Input) (page listingPage, err error) {
+func (b *backend) fetchPage(ctx context.Context, input *awss3.ListObjectsV2Input) (page storehttp.Page, err error) {
 	output, err := b.client.ListObjectsV2(ctx, input)
 	switch {
 	case err != nil:
@@ -75,9 +60,6 @@ func (b *backend) fetchPage(ctx context.Context, input *awss3.ListObjectsV2Input
 			Size:         aws.ToInt64(object.Size),
 			LastModified: aws.ToTime(object.LastModified),
 		})
-	}
-	for _, directory := range output.CommonPrefixes {
-		page.directories = append(page.directories, strings.TrimPrefix(aws.ToString(directory.Prefix), b.location.Prefix))
 	}
 	return page, nil
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
-	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/audit"
@@ -39,13 +38,11 @@ type Source struct {
 	Move cluster.Move
 	// SealPosition, unless it is 0, ends the log. No method shows an object at or above it.
 	SealPosition uint64
-	// LogLoss is nil unless the log stores have lost the end of the log. LogStore is then empty.
-	LogLoss error
-	Limits  Limits
+	Limits       Limits
 }
 
-// OpenSource reads the cluster's identity, and finds the seal if the log has one. A separate log needs logOptions, and is usable until ctx ends.
-func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.Clock, logOptions mirror.Options, logger *slog.Logger) (*Source, error) {
+// OpenSource reads the cluster's identity, and finds the seal if the log has one.
+func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.Clock, logger *slog.Logger) (*Source, error) {
 	identity, err := cluster.Load(ctx, store)
 	if err == nil {
 		err = objectstore.CheckClock(clock)
@@ -56,14 +53,7 @@ func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.
 	bucket := retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: clock, Logger: logger, Timeout: requestTimeout}
 	source := &Source{
 		Identity: identity, Repository: checkpoint.NewRepository(scheduler.System{}, store, clock, identity.ClusterID, logger),
-		Store: bucket, LogStore: logstore.Open(ctx, bucket, identity, logOptions),
-	}
-	if err := source.LogStore.WaitForLogBuckets(ctx); errors.As(err, new(*objectstore.ContradictionError)) {
-		logger.Warn("the log is lost, so only checkpoints can be read", "error", err)
-		identity.Log = cluster.LogLayout{}
-		source.LogStore, source.LogLoss = logstore.New(bucket, identity), err
-	} else if err != nil {
-		return nil, err
+		Store: bucket, LogStore: logstore.New(bucket, identity),
 	}
 	return source, source.findSeal(ctx)
 }

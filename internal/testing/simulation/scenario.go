@@ -37,10 +37,6 @@ type scenario struct {
 	SplitLatency  bool
 	ListPageSize  int
 
-	// LogStoreCount is 0 if the log is in the main bucket. With HasOnlyBadLinks, the only fault is one member's link to a log store.
-	LogStoreCount   int
-	HasOnlyBadLinks bool
-
 	// LinkRate applies to each member's link to its peers and the store.
 	LinkRate simlink.Rate
 
@@ -138,8 +134,6 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 		s.addBusyReaders(random)
 	}
 	switch {
-	case seed >= FirstMirrorSeed:
-		s.addLogStores(random)
 	case seed >= FirstDownloadSeed:
 		s.focusOnDownloads(random)
 	case seed >= FirstDateJumpSeed:

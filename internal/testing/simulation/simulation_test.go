@@ -15,7 +15,6 @@ const (
 	fleetSeedCount    = 24
 	cappedSeedCount   = 16
 	downloadSeedCount = 16
-	mirrorSeedCount   = 24
 	dateJumpSeedCount = 6
 	replaySeedCount   = 20
 )
@@ -48,11 +47,6 @@ var expectedEvents = []string{
 	"log: all data is local",
 	"log: restored a checkpoint",
 	"log: restoring after a truncation",
-	"mirror: bucket emptied",
-	"mirror: entry decided by a failover",
-	"mirror: new chain",
-	"mirror: the head survives",
-	"mirror: the tail survives",
 	"overload: burst",
 	"overload: one slow link",
 	"overload: slow links",
@@ -65,7 +59,6 @@ func TestFixedSeeds(t *testing.T) {
 	var seeds []uint64
 	for _, series := range []struct{ first, count uint64 }{
 		{1, fixedSeedCount}, {simulation.FirstFleetSeed, fleetSeedCount}, {simulation.FirstCappedSeed, cappedSeedCount}, {simulation.FirstDownloadSeed, downloadSeedCount},
-		{simulation.FirstMirrorSeed, mirrorSeedCount},
 		{simulation.FirstDateJumpSeed, dateJumpSeedCount},
 	} {
 		for offset := range series.count {
@@ -100,7 +93,6 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 	require.NoError(t, simulation.RunSeedTwice(simulation.FirstFleetSeed).Err)
 	require.NoError(t, simulation.RunSeedTwice(simulation.FirstCappedSeed+1).Err)
-	require.NoError(t, simulation.RunSeedTwice(simulation.FirstMirrorSeed).Err)
 	assert.NotEqual(t, simulation.RunSeed(1, nil).Digest, simulation.RunSeed(2, nil).Digest)
 }
 
