@@ -179,7 +179,7 @@ func (r *asyncRead) readAndFinish(identity auth.Identity, isOnWorker bool) {
 			if r.server.chargeRead(r.Context, result); isOnWorker && r.transport != nil {
 				r.transport.DeferFlush()
 			}
-			r.finish(result, convertFetchRefusal(err))
+			r.finish(result, err)
 			return
 		}
 	}
@@ -197,11 +197,9 @@ func (r *asyncRead) execute(ctx context.Context, identity auth.Identity) (result
 	return result, err
 }
 
-func (r *asyncRead) executeOnce(ctx context.Context, identity auth.Identity) (result response, err error) {
+func (r *asyncRead) executeOnce(ctx context.Context, identity auth.Identity) (response, error) {
 	if r.txnRequest != nil {
-		result, err = executeRead(ctx, r.server, identity, r.txnRequest, (*state.Machine).TxnContext)
-	} else {
-		result, err = executeRead(ctx, r.server, identity, r.rangeRequest, (*state.Machine).RangeContext)
+		return executeRead(ctx, r.server, identity, r.txnRequest, (*state.Machine).TxnContext)
 	}
-	return result, convertFetchRefusal(err)
+	return executeRead(ctx, r.server, identity, r.rangeRequest, (*state.Machine).RangeContext)
 }
