@@ -60,6 +60,18 @@ One run each. The restores ran on a shared machine, at a load average of 30-80.
 | Home p99 beside a distant region, simulated | At most 4% more | 5% |
 | [Monitoring by 4,000 proxies](client-monitoring.md) at 1x | 4-5% more CPU time, which is within the noise | 5% |
 
+## The mirrored log
+
+**It is not in the release.** Commit b896ba03 has all three steps, with the Express back end, the models and `journal/mirrored-log.md`. Its independent history check is not finished.
+Three runs at 1x, on two development stores of 5 ms. No real service was run.
+
+| | Now | Target |
+|---|---|---|
+| Write | **19-24 / 30-47**; 14 / 17 in simulation. The gap is not profiled | 15 / 22 |
+| Default read | **15-18 / 26-41**. Both buckets must show the vacancy | 8 / 14 |
+| A zone dies with its bucket and three members | Writes again after 0.7-1.2 s, with no wrong answer or lost lease; 34,000-131,000 calls failed | 2 s |
+| Requests at Express's prices | $1,580-1,670, before two constants were lowered | $1,600 |
+
 ## Independent checks
 
 | Check | Finds | State |
@@ -90,7 +102,7 @@ Nobody has aimed a check at the narrow trees or distant members, or tried to cau
 ## Other open cases
 
 - `TestStragglerStopsRacingUntilItsLinkRecovers` fails 4 of 20 other seeds, and `TestTreeFaults/whole-core-dies` comes near its limit in some. 1.40 no longer shows, for an unknown reason.
-- Cold reads beyond the budget can make a partial member refuse writes ([6.51](bugs/6.51-cold-reads-overload-partial-member.md)).
+- Cold reads beyond the budget can make a partial member refuse writes ([6.51](bugs/6.51-cold-reads-overload-partial-member.md)). Commit f02443a3, which is withdrawn until it is checked, removes one cause: clients repeated the refused reads.
 - Under a body limit that is added while members run, checkpoints can fail, and so can small writes beside a large one (10.1, 10.2). A full bucket stays full if all members are stopped.
 - `TestRandomFaults/access` cannot pass with `-through-proxy`, because that workload never uses the proxy.
 - Open watches of stock clients do not move to an added member. A split `revert` ignores the original transactions.
