@@ -79,3 +79,8 @@ Seven members with 20 GB do not fit one machine, so three took the whole referen
 One member took all clients meanwhile, and refused 60,000 writes. The first guesses, the self-test and the replay of the key counts, were wrong: a single member with 5 GB reopened in 0.5 s.
 Goroutine dumps of a slow move with 4 GB showed all members in Pebble's `Open`, which waits for compactions. `Close` had cancelled one, and `Open` began it again. Now `Open` cancels them too.
 Pebble's concurrency cannot be set to 0 meanwhile, because it divides by it. A following member also no longer waits for its self-test's deletions, which take a second on GCS. The run above precedes both changes.
+
+## Lost responses after the seal
+
+`TestTruncationOvertakesMove` failed in about one of seven runs, because the cluster was sealed for over 10 s. A trace showed PUTs of small checkpoint files whose response was lost. Each waited for the 5 s that a whole chunk is allowed,
+and checkpoints are copied one after the other. The first attempt's timeout now grows with the body, from 1 s to those 5 s. A lost response for a whole chunk still pauses the cluster for 5 s; a hedge would remove that.

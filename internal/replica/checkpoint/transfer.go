@@ -7,14 +7,19 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 const transferConcurrency = 64
+
+// minWriteTimeout limits the first attempt to write an empty object.
+const minWriteTimeout = time.Second
 
 // Transfer copies the checkpoints of a running cluster to the target of a move. One task calls its methods.
 //
@@ -147,6 +152,13 @@ func (t *Transfer) CopyCheckpoints(ctx context.Context) (isRestorable bool, err 
 	return isRestorable, t.updateListing(ctx, FormatVerifiedKey, inTarget.verified, inSource.verified, nil)
 }
 
+// getWriter returns the target's store with a timeout for byteCount. After the seal, each lost response pauses the cluster for that long.
+func (t *Transfer) getWriter(byteCount int) retry.Store {
+	store := t.target.store
+	store.Timeout = minWriteTimeout + (store.Timeout-minWriteTimeout)*time.Duration(min(byteCount, DefaultChunkSize))/DefaultChunkSize
+	return store
+}
+
 // updateListing makes the target list sourceIDs. It unlists only checkpoints that the source is
 // known to have dropped, which excludes keptIDs, because members may already use the target.
 func (t *Transfer) updateListing(ctx context.Context, formatKey func(uint64) string, targetIDs, sourceIDs, keptIDs []uint64) error {
@@ -154,7 +166,7 @@ func (t *Transfer) updateListing(ctx context.Context, formatKey func(uint64) str
 		if t.isIntact[id] && !slices.Contains(targetIDs, id) {
 			object, err := t.target.store.ReadObject(ctx, formatManifestKey(id))
 			if err == nil {
-				err = t.target.store.Put(ctx, formatKey(id), object)
+				err = t.getWriter(len(object)).Put(ctx, formatKey(id), object)
 			}
 			if err != nil {
 				return err
@@ -167,7 +179,7 @@ func (t *Transfer) updateListing(ctx context.Context, formatKey func(uint64) str
 			droppedKeys = append(droppedKeys, formatKey(id))
 		}
 	}
-	return t.target.store.Delete(ctx, droppedKeys...)
+	return t.getWriter(0).Delete(ctx, droppedKeys...)
 }
 
 func (t *Transfer) copyCheckpoint(ctx context.Context, id uint64) error {
@@ -199,7 +211,10 @@ func (t *Transfer) copyCheckpoint(ctx context.Context, id uint64) error {
 	} else if err != nil {
 		return err
 	}
-	if err := t.target.writeManifest(ctx, t.target.putObject, formatManifestKey(id), manifest); err != nil {
+	putManifest := func(ctx context.Context, key string, body []byte) (bool, error) {
+		return false, t.getWriter(len(body)).Put(ctx, key, body)
+	}
+	if err := t.target.writeManifest(ctx, putManifest, formatManifestKey(id), manifest); err != nil {
 		return err
 	}
 	t.isIntact[id] = true
@@ -217,7 +232,7 @@ func (t *Transfer) copyChunk(ctx context.Context, file File, index int) error {
 	}
 	if err := t.source.readChunk(ctx, file, index, func(chunk []byte) error {
 		defer t.onCopied(len(chunk))
-		return t.target.store.Put(ctx, key, chunk)
+		return t.getWriter(len(chunk)).Put(ctx, key, chunk)
 	}); err != nil {
 		return err
 	}
@@ -253,7 +268,7 @@ func (t *Transfer) CopyPendingChunks(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if _, err := t.target.store.CreateIfVacant(ctx, keys[index], chunk); err != nil {
+		if _, err := t.getWriter(len(chunk)).CreateIfVacant(ctx, keys[index], chunk); err != nil {
 			return err
 		}
 		t.onCopied(len(chunk))
