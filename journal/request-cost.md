@@ -1,5 +1,7 @@
 # The CPU time of a request
 
+[request-wake-ups.md](request-wake-ups.md) continues this, with later figures.
+
 ## Problem
 
 Five members of release 0.3 on 21 cores used 13.8 cores at twice the reference load. At 2.5x the generator was the limit, with 90% of its 11 cores.
