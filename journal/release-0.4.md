@@ -14,13 +14,13 @@ Idle, three alternating runs, with one generator and no wrong answer. [Latency](
 | Write with one member cut off, simulated | 86 / 120 | 57-59 / 86-90 | 58 / 88 | About met |
 | Write at 1x on a 5 ms store | 9.2-11.5 / 14-20 | 9.1-9.5 / 14-15 | 8.5 / 12 | **Missed** |
 | One client's write there, p50 | 7.3-8.3 | 6.8-7.4 | 6.5 | **Missed** |
-| Load that five members sustain | Not 4x | 4x, in 3 of 3 | 4x | Met |
-| Their cores at 2x | 14.0-15.4 | 11.6-13.0 | 9.5 | **Missed** |
+| Load that five members sustain | Not 4x | 4x in 3 of 3, and 5x in one run. In that job etcd sustained 0.5x, but not 0.7x | 4x | Met |
+| Their cores at 2x | 13.8-14.0 | 11.2-12.1 | 9.5 | **Missed** |
 | Worst second while a zone dies at 2x, two runs | | 143, 154; most of the gain since 186-215 is [the generator's](zone-loss.md) | 150 | **Missed** in one |
 | [Hand-offs](closed-loop-clients.md) of `client.Mutex` | 8.5 for the stock one | 22.3, 23.2, 24.5 | 24 | **Missed** in two |
 | A read on the proxy's stale-read listener | | A mean of 0.97 ms beside a writer, against 46 for a default read; one run | 1 ms | Barely met |
 
-The first working version had 274-291 / 590-631 for writes and 124-137 / 260-274 for reads, in the same rounds. The rows of the 5 ms store predate the last changes. Not measured: 20 GB on seven members, and the operator's commands beside the reference load.
+The first working version had 274-291 / 590-631 for writes and 124-137 / 260-274 for reads, in the same rounds. The rows of the 5 ms store predate the last changes. Not measured: each change for CPU time by itself, 20 GB on seven members, and the operator's commands beside the reference load.
 
 ## Flow control
 
@@ -62,7 +62,7 @@ One run each. The restores ran on a shared machine, at a load average of 30-80.
 
 ## The mirrored log
 
-**It is not in the release.** Commit b896ba03 has all three steps, with the Express back end, the models and `journal/mirrored-log.md`. Its independent history check is not finished.
+**It is not in the release.** Commit b896ba03 has all three steps, with the Express back end, the models and `journal/mirrored-log.md`. **It failed [its independent check](mirrored-log-check.md):** a member that pauses across two failovers loses an acknowledged write (10.21).
 Three runs at 1x, on two development stores of 5 ms. No real service was run.
 
 | | Now | Target |
@@ -105,6 +105,7 @@ Nobody has aimed a check at the narrow trees or distant members, or tried to cau
 - Cold reads beyond the budget can make a partial member refuse writes ([6.51](bugs/6.51-cold-reads-overload-partial-member.md)). Commit f02443a3, which is withdrawn until it is checked, removes one cause: clients repeated the refused reads.
 - Under a body limit that is added while members run, checkpoints can fail, and so can small writes beside a large one (10.1, 10.2). A full bucket stays full if all members are stopped.
 - `TestRandomFaults/access` cannot pass with `-through-proxy`, because that workload never uses the proxy.
+- Once, at a load average of 96 after a bulk load, 23 grants on one member timed out. The cause is unknown.
 - Open watches of stock clients do not move to an added member. A split `revert` ignores the original transactions.
 - A restore refuses the UUIDv7 request IDs of a client whose clock is behind (6.9), and a step of the store's date can delete member records (6.40).
 - After a raise that follows a wrong date, `--at` once refused a time with wrong bounds. `TestRestartedAuthorResumesItsUpload/seed-3` failed on one intermediate commit, for an unknown reason.
