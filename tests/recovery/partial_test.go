@@ -202,10 +202,13 @@ func TestStopDoesNotWaitForUnavailableValue(t *testing.T) {
 	member.Start()
 	member.WaitReady()
 	f.failsRanges.Store(true)
-	key, client := formatLargeKey(3000), member.NewClient()
-	swap := &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: []byte(key), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(newLargeValue(3000))}}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("swapped")}}}},
+	client := member.NewClient()
+	swap := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("swapped")}}}}}
+	// One value may be local, because the gateway does not hold the short last chunk of a file.
+	for index := 0; index < largeValueCount; index += largeValueCount / 7 {
+		swap.Compare = append(swap.Compare, &pb.Compare{
+			Key: []byte(formatLargeKey(index)), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(newLargeValue(index))},
+		})
 	}
 	var swaps errgroup.Group
 	swaps.Go(func() error {
