@@ -215,7 +215,11 @@ func TestStopDoesNotWaitForUnavailableValue(t *testing.T) {
 		_, err := pb.NewKVClient(client.ActiveConnection()).Txn(t.Context(), swap)
 		return err
 	})
-	testassert.WaitUntil(t, "apply repeats its ranged GET", func() bool { return f.failedRangeCount.Load() > 3 })
+	// The first GETs of all values fail at once, before apply waits for one.
+	testassert.WaitUntil(t, "a ranged GET fails", func() bool { return f.failedRangeCount.Load() > 0 })
+	time.Sleep(time.Second)
+	earlierCount := f.failedRangeCount.Load()
+	testassert.WaitUntil(t, "apply repeats its ranged GET", func() bool { return f.failedRangeCount.Load() > earlierCount })
 	member.Stop()
 	require.Error(t, swaps.Wait())
 	require.Contains(t, member.ReadLog(), "stopping without the calls in flight")
