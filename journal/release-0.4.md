@@ -106,6 +106,7 @@ Nobody has aimed a check at the narrow trees or distant members, or tried to cau
 - Under a body limit that is added while members run, checkpoints can fail, and so can small writes beside a large one (10.1, 10.2). A full bucket stays full if all members are stopped.
 - `TestRandomFaults/access` cannot pass with `-through-proxy`, because that workload never uses the proxy.
 - Once, at a load average of 96 after a bulk load, 23 grants on one member timed out. The cause is unknown.
+- `TestMoveAcrossProviders` failed in one of four runs, with a correct history: one member followed the move 3.5 s late, and restored because the log is kept for 1 s there. A lost response is the likely cause, and is not confirmed.
 - Open watches of stock clients do not move to an added member. A split `revert` ignores the original transactions.
 - A restore refuses the UUIDv7 request IDs of a client whose clock is behind (6.9), and a step of the store's date can delete member records (6.40).
 - After a raise that follows a wrong date, `--at` once refused a time with wrong bounds. `TestRestartedAuthorResumesItsUpload/seed-3` failed on one intermediate commit, for an unknown reason.
