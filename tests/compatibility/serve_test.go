@@ -67,7 +67,8 @@ func (f fixture) checkRequestIDs(t *testing.T, root *clientv3.Client, hasRespons
 func (f fixture) checkCluster(t *testing.T, c *testcluster.Cluster, age time.Duration) {
 	root := f.checkContents(t, c)
 	assert.Equal(t, f.History, readHistory(t, root))
-	f.checkRequestIDs(t, root, age == youngAge)
+	// The age clock stands still while no member runs.
+	f.checkRequestIDs(t, root, age == youngAge || f.Contents.Settings.FeatureVersion >= command.FeatureAgeClock)
 	assert.Equal(t, f.History.Revision+1, testassert.RequireOK(root.Put(t.Context(), "new", ""))(t).Header.Revision)
 }
 

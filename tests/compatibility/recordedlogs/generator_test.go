@@ -88,6 +88,9 @@ func (g *generator) drawSettings(version uint64) *command.Settings {
 			settings.PrefixQuotas = settings.PrefixQuotas.Update(map[string]int64{"a": int64(g.maxValueBytes) * 4, "m/00": 30_000})
 		}
 	}
+	if version >= 5 {
+		settings.ClusterName, settings.OperatorRole = chooseOne(g, "", "dispatch"), chooseOne(g, "", "alice")
+	}
 	return settings
 }
 
@@ -181,6 +184,9 @@ func (g *generator) drawCommand(t *testing.T, version uint64) command.Command {
 	if version >= 4 {
 		g.addAnnotations(&c)
 	}
+	if version >= 5 && g.IntN(3) == 0 {
+		c.Clocks = g.drawClockReading()
+	}
 	if c.RequestID != "" && c.Kind().IsFromClient() {
 		g.requests = append(g.requests, c)
 	}
@@ -217,11 +223,22 @@ func (g *generator) addAnnotations(c *command.Command) {
 	}
 }
 
+func (g *generator) drawClockReading() *command.ClockReading {
+	return &command.ClockReading{
+		Position:  g.Position - min(g.Uint64N(2), g.Position),
+		StoreDate: g.timestamp, HostDate: g.timestamp + chooseOne[int64](g, -120_000, 0, 0, 4000, 120_000),
+		IsTick: g.IntN(2) == 0, ElapsedMillis: g.Int64N(2 * g.maxStepMillis),
+	}
+}
+
 // drawCostlyCommand returns a command that works toward a limit of apply.
 func (g *generator) drawCostlyCommand(t *testing.T, version uint64) command.Command {
 	key, value := string(rune('a'+g.IntN(8))), strings.Repeat("v", g.maxValueBytes/(1+g.IntN(3)))
 	bulkIndex := g.IntN(g.bulkGroupCount*bulkGroupSize + 1)
 	switch choice := g.IntN(100); {
+	case choice < 5 && version >= 5:
+		leaseID := 1 + g.Int64N(3)
+		return command.Command{Put: commandtest.NewPut(fmt.Sprintf("%s/%x", key, leaseID), "", leaseID)}
 	case choice < 30:
 		return command.Command{Put: &pb.PutRequest{Key: []byte(key), Value: []byte(value), PrevKv: g.IntN(2) == 0, Lease: max(g.Int64N(8)-4, 0)}}
 	case choice < 45:
