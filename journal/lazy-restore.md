@@ -21,7 +21,7 @@ Prototypes, with 20 GB under the writes of 1x:
 - **Apply** waits for a value through any outage, and its fetches come first. The decoder starts those that comparisons, `prev_kv`, `ignore_value` and reads in transactions need. Only a client's read can fail.
   A member that stops gives up the calls in flight once apply has waited 0.5 s for one value.
 - **A default read** fetches its values during its barrier.
-- **Budget.** The downloading members divide 3,800 GETs a second, which leaves the log its share of S3's 5,500. A read that would wait 0.5 s for it is refused.
+- **Budget.** The downloading members divide 3,800 GETs a second, which leaves the log its share of S3's 5,500. A read that would wait 0.5 s for it gets `too many requests`, which clientv3 does not repeat.
 - **Standby.** A member takes clients early only if fewer than half of the members are whole, or half of those are busy.
 - **A partial database** has a marker that Pebble cannot parse, so no older release opens it. Blob rewrites, checkpoints, `HashKV` and backups wait for the download.
 - **The next checkpoint** must share no object with the restored one. The store copies the common files, and must report the MD5 of the local chunk for each.

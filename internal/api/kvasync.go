@@ -179,7 +179,7 @@ func (r *asyncRead) readAndFinish(identity auth.Identity, isOnWorker bool) {
 			if r.server.chargeRead(r.Context, result); isOnWorker && r.transport != nil {
 				r.transport.DeferFlush()
 			}
-			r.finish(result, err)
+			r.finish(result, convertFetchRefusal(err))
 			return
 		}
 	}
@@ -197,9 +197,11 @@ func (r *asyncRead) execute(ctx context.Context, identity auth.Identity) (result
 	return result, err
 }
 
-func (r *asyncRead) executeOnce(ctx context.Context, identity auth.Identity) (response, error) {
+func (r *asyncRead) executeOnce(ctx context.Context, identity auth.Identity) (result response, err error) {
 	if r.txnRequest != nil {
-		return executeRead(ctx, r.server, identity, r.txnRequest, (*state.Machine).TxnContext)
+		result, err = executeRead(ctx, r.server, identity, r.txnRequest, (*state.Machine).TxnContext)
+	} else {
+		result, err = executeRead(ctx, r.server, identity, r.rangeRequest, (*state.Machine).RangeContext)
 	}
-	return executeRead(ctx, r.server, identity, r.rangeRequest, (*state.Machine).RangeContext)
+	return result, convertFetchRefusal(err)
 }

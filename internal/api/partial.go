@@ -29,6 +29,15 @@ func (r *asyncRead) prefetchValues() {
 	}
 }
 
+// convertFetchRefusal reports a read beyond the budget of ranged GETs as an overload, because clientv3 repeats
+// Unavailable up to 100 times. It is only for calls that have had no effect, as that error promises.
+func convertFetchRefusal(err error) error {
+	if errors.Is(err, mvcc.ErrFetchBudgetExceeded) {
+		return errTooManyRequests
+	}
+	return err
+}
+
 // waitForWholeState precedes a read of all values, which would use up the cluster's ranged GETs.
 // It fails just before the deadline of ctx, so that the client learns the cause.
 func (s *Server) waitForWholeState(ctx context.Context) error {

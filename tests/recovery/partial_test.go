@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -41,8 +43,8 @@ func newLargeValue(index int) string {
 // partialFixture sends the requests of restarted members through a gateway that can hold back the values of a checkpoint.
 type partialFixture struct {
 	*fixture
-	holdsChunks, failsRanges atomic.Bool
-	failedRangeCount         atomic.Int64
+	holdsChunks, holdsRanges, failsRanges atomic.Bool
+	failedRangeCount                      atomic.Int64
 }
 
 func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
@@ -71,7 +73,7 @@ func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
 				f.failedRangeCount.Add(1)
 				panic(http.ErrAbortHandler)
 			}
-			for isChunk && f.holdsChunks.Load() && request.Context().Err() == nil {
+			for (isChunk && f.holdsChunks.Load() || !isChunk && f.holdsRanges.Load()) && request.Context().Err() == nil {
 				time.Sleep(pollInterval)
 			}
 		}
@@ -79,6 +81,7 @@ func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
 	}))
 	t.Cleanup(func() {
 		f.holdsChunks.Store(false)
+		f.holdsRanges.Store(false)
 		gateway.Close()
 	})
 	for _, member := range f.Members {
@@ -230,4 +233,39 @@ func TestStopDoesNotWaitForUnavailableValue(t *testing.T) {
 	member.WaitReady()
 	require.Len(t, testassert.RequireOK(member.NewClient().Get(t.Context(), "swapped"))(t).Kvs, 1)
 	require.Equal(t, 1, strings.Count(member.ReadLog(), restoredMessage), "the stop keeps the partial database")
+}
+
+// The queue of ranged GETs admits about 2,200 fetches, and does not drain while the gateway holds them.
+func TestReadsBeyondFetchBudgetAreRefusedWithoutRetries(t *testing.T) {
+	f := startPartialFixture(t, 1)
+	member := f.Members[0]
+	member.Wipe()
+	member.Start()
+	member.WaitReady()
+	client, coldReader := member.NewClient(), member.NewClient()
+	lease := testassert.RequireOK(client.Grant(t.Context(), 600))(t)
+	f.requireLargeValues(member, 0, 1)
+
+	f.holdsRanges.Store(true)
+	readContext, cancelReads := context.WithCancel(t.Context())
+	defer cancelReads()
+	var reads errgroup.Group
+	var refusalCount atomic.Int64
+	for index := 0; index < largeValueCount; index += 2 {
+		reads.Go(func() error {
+			_, err := coldReader.Get(readContext, formatLargeKey(index))
+			if errors.Is(err, rpctypes.ErrTooManyRequests) {
+				refusalCount.Add(1)
+			} else if readContext.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	testassert.WaitUntil(t, "clientv3 returns a refusal", func() bool { return refusalCount.Load() > 0 })
+	testassert.RequireOK(client.Put(t.Context(), formatLargeKey(1), "new"))(t)
+	testassert.RequireOK(client.KeepAliveOnce(t.Context(), lease.ID))(t)
+	f.requireLargeValues(member, 0, 1)
+	cancelReads()
+	require.NoError(t, reads.Wait())
 }

@@ -27,7 +27,6 @@ const (
 )
 
 var (
-	errOverBudget   = errors.New("the cluster's budget of ranged GETs is used up")
 	errNoResponse   = fmt.Errorf("the object store has not answered within %v", clientTimeout)
 	errWrongContent = errors.New("the response of the object store does not match its checksum")
 )
@@ -127,6 +126,9 @@ func (d *Download) Fetch(extent mvcc.Extent, priority mvcc.FetchPriority) error 
 		return err
 	}
 	d.ranges.refusalCount.Add(1)
+	if errors.Is(err, mvcc.ErrFetchBudgetExceeded) {
+		return err
+	}
 	// The cause is only text, so that its timeout is not taken for the caller's.
 	return fmt.Errorf("%w: %s; retry, or use another member", mvcc.ErrValueUnavailable, err.Error())
 }
@@ -159,7 +161,7 @@ func (d *Download) requestExtent(extent mvcc.Extent, priority mvcc.FetchPriority
 		case file.isLocal(key.start, key.end):
 			continue
 		case request == nil && d.isQueueFull(priority):
-			return nil, errOverBudget
+			return nil, mvcc.ErrFetchBudgetExceeded
 		case request == nil:
 			request = &rangeRequest{rangeKey: key, priority: priority, finished: d.config.Scheduler.NewLatch()}
 			d.ranges.requests[key] = request

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -14,6 +15,8 @@ var (
 	ErrPartial = errors.New("the database is partial, because the download of its checkpoint has not ended")
 	// ErrValueUnavailable fails one read of a value that is not local. It is no failure of the store.
 	ErrValueUnavailable = errors.New("this member is still downloading its data, and cannot fetch the value now")
+	// ErrFetchBudgetExceeded is the ErrValueUnavailable of an overload, which an immediate retry would increase.
+	ErrFetchBudgetExceeded = fmt.Errorf("%w: the cluster's budget of ranged GETs is used up", ErrValueUnavailable)
 	// ErrDownloadStopped fails a store whose writer needed a value after the download had stopped. Its files are intact.
 	ErrDownloadStopped = errors.New("the download of the database has stopped")
 )
