@@ -45,6 +45,8 @@ type cappedBed struct {
 	sustainedRate float64
 	// processorCount is the GOMAXPROCS of each member, or 0 for 2.
 	processorCount int
+	// keepsDataOnDisk is for members whose data does not fit in the store's tmpfs.
+	keepsDataOnDisk bool
 }
 
 func runCommandLines(ctx context.Context, lines ...string) error {
@@ -154,7 +156,14 @@ func (b *cappedBed) setStoreFaults(ctx context.Context, faults devstore.Faults) 
 	return nil
 }
 
-// startMembers keeps their data on the store's tmpfs, so that the shared disk is no bottleneck.
+// getDataDirectory is on the store's tmpfs by default, so that the shared disk is no bottleneck.
+func (b *cappedBed) getDataDirectory(index int) string {
+	if b.keepsDataOnDisk {
+		return filepath.Join(b.directory, devcluster.FormatMemberName(index))
+	}
+	return filepath.Join(b.getStoreDirectory(), devcluster.FormatMemberName(index))
+}
+
 func (b *cappedBed) startMembers(ctx context.Context) error {
 	var readyURLs []string
 	for index, prefix := range b.networkPrefixes {
@@ -162,7 +171,7 @@ func (b *cappedBed) startMembers(ctx context.Context) error {
 		// With the default period, a new member would expire no lease within a run. Older releases ignore the variable.
 		process, err := b.startProcess(name, "", slices.Concat(strings.Fields(prefix), []string{
 			"env", fmt.Sprint("GOMAXPROCS=", cmp.Or(b.processorCount, 2)), "TAILRACE_LEASE_RECONNECT_PERIOD=20s", b.executable, "serve", "--store", devcluster.StoreURL, "--s3-endpoint", storeEndpoint,
-			"--data-dir", filepath.Join(b.getStoreDirectory(), name), "--name", name, "--zone", devcluster.FormatZone(index), "--allow-insecure", "--memory-mib", "1024",
+			"--data-dir", b.getDataDirectory(index), "--name", name, "--zone", devcluster.FormatZone(index), "--allow-insecure", "--memory-mib", "1024",
 			"--listen-client-urls", b.formatClientURL(index), "--listen-peer-urls", "https://" + formatAddress(formatMemberHost(cappedSubnet, index), peerPort),
 		}, strings.Fields(b.memberFlags))...)
 		if err != nil {

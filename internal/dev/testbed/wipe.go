@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,17 +15,19 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/dev/workload"
 )
 
 const (
 	wipeCommand = "wipe"
-	// The wipe follows wipeWarmUp and wipeOffset of load. The preload has links of preloadMbps.
-	wipeWarmUp, wipeOffset = 8 * time.Second, 10 * time.Second
-	preloadMbps            = 20_000
-	secondsPerRow          = 10
+	wipeWarmUp  = 8 * time.Second
+	// The preload has links of preloadMbps.
+	preloadMbps   = 20_000
+	secondsPerRow = 10
 )
 
 var (
@@ -36,19 +39,22 @@ var (
 func runWipeCommand(ctx context.Context, arguments []string) error {
 	b := &cappedBed{bed: bed{options: options{load: workload.NewReferenceConfig(), generatorCores: "0-31"}}}
 	dataSize, linkMbps, scale := byteSize(1e9), 0.0, 0.0
+	var wipeOffset time.Duration
 	flags := pflag.NewFlagSet("testbed wipe", pflag.ContinueOnError)
 	flags.SortFlags = false
 	flags.StringVar(&b.tool, "tool", "", "tailrace `binary` (default: build this source tree)")
 	flags.IntVar(&b.clusterSize, "cluster-size", memberCount, "number of members")
 	flags.IntVar(&b.processorCount, "processors", 6, "GOMAXPROCS of each member")
-	flags.Var(&dataSize, "data-size", "total size of the values; the store and all members keep theirs in memory")
+	flags.Var(&dataSize, "data-size", "total size of the values")
 	flags.Float64Var(&linkMbps, "link-mbps", 1045, "cap on each direction of a member's link to its peers and the store")
 	flags.Float64Var(&scale, "scale", 1, "multiple of the reference load")
+	flags.DurationVar(&wipeOffset, "wipe-at", 10*time.Second, "length of the load before the wipe")
 	flags.DurationVar(&b.duration, "duration", 2*time.Minute, "length of the load after the wipe")
 	flags.Var(&b.generatorCores, "generator-cores", "cores of the generator")
 	flags.StringVar(&b.initFlags, "init-flags", "", "further `flags` of tailrace init, separated by spaces")
 	flags.StringVar(&b.memberFlags, "member-flags", "", "further `flags` of tailrace serve")
 	flags.StringVar(&b.loadFlags, "load-flags", "", "further `flags` of tailrace bench")
+	flags.StringVar(&b.options.directory, "dir", "", "`directory` on the disk that holds the members' data (default: the store's tmpfs)")
 	flags.StringVar(&b.storeDirectory, "store-dir", "", storeDirectoryUsage)
 	flags.StringVar(&b.outputDirectory, "output-dir", "", "`directory` in which to keep logs and the generator's report")
 	if err := flags.Parse(arguments); err != nil {
@@ -61,11 +67,12 @@ func runWipeCommand(ctx context.Context, arguments []string) error {
 	b.clientFlags = []string{"--endpoints", strings.ReplaceAll(strings.Join(b.listClientURLs(0, b.clusterSize), ","), "http://", "")}
 	return runInNamespaces(ctx, &b.options, func(directory string) (err error) {
 		b.executable, b.directory = b.tool, filepath.Join(directory, "bed")
+		b.keepsDataOnDisk = b.options.directory != ""
 		defer func() { err = errors.Join(err, b.runCleanups()) }()
 		for _, step := range []func(context.Context) error{
 			b.createDirectories, b.createCappedNetwork, b.startStore, b.initializeStore,
 			func(ctx context.Context) error { return b.startLoadedMembers(ctx, linkMbps) },
-			func(ctx context.Context) error { return b.measureWipe(ctx, scale) },
+			func(ctx context.Context) error { return b.measureWipe(ctx, scale, wipeOffset) },
 		} {
 			if err := step(ctx); err != nil {
 				return err
@@ -110,7 +117,7 @@ func (b *cappedBed) waitForCheckpoints(ctx context.Context) error {
 	})
 }
 
-func (b *cappedBed) measureWipe(ctx context.Context, scale float64) error {
+func (b *cappedBed) measureWipe(ctx context.Context, scale float64, wipeOffset time.Duration) error {
 	generator, err := b.startBench("load", b.generatorCores, slices.Concat(b.formatDataFlags(), []string{
 		"--scale", fmt.Sprint(scale), "--warm-up", wipeWarmUp.String(), "--duration", (wipeOffset + b.duration).String(),
 		"--memory-limit", "12GB", "--json", b.getReportPath("load"),
@@ -127,12 +134,18 @@ func (b *cappedBed) measureWipe(ctx context.Context, scale float64) error {
 	}
 	b.killMembers()
 	for index := range b.clusterSize {
-		if err := os.RemoveAll(filepath.Join(b.getStoreDirectory(), devcluster.FormatMemberName(index))); err != nil {
+		if err := os.RemoveAll(b.getDataDirectory(index)); err != nil {
 			return err
 		}
 	}
 	restartTime := time.Now()
-	if err := errors.Join(b.startMembers(ctx), b.sleepUntil(ctx, start.Add(wipeOffset+b.duration))); err != nil {
+	var sampler errgroup.Group
+	var getRates []int64
+	sampler.Go(func() (err error) {
+		getRates, err = b.sampleGetRates(ctx, start.Add(wipeOffset+b.duration))
+		return err
+	})
+	if err := errors.Join(b.startMembers(ctx), sampler.Wait()); err != nil {
 		return err
 	}
 	summary, err := b.collectSummary(ctx, generator)
@@ -141,8 +154,34 @@ func (b *cappedBed) measureWipe(ctx context.Context, scale float64) error {
 	}
 	b.printMilestones(restartTime)
 	printLatencies(summary, restartTime.Sub(start))
-	fmt.Printf("wrong answers, lost leases included: %+v; hash check: %s\n", summary.Violations, summary.HashCheck)
+	for _, name := range slices.Sorted(maps.Keys(summary.Classes)) {
+		if figures := summary.Classes[name]; len(figures.ErrorCounts) > 0 {
+			fmt.Printf("%s: %d answers, errors %v\n", name, figures.Count, figures.ErrorCounts)
+		}
+	}
+	fmt.Printf("GETs a second at the store, the most of each %d s:", secondsPerRow)
+	for rates := range slices.Chunk(getRates, secondsPerRow) {
+		fmt.Print(" ", slices.Max(rates))
+	}
+	fmt.Printf("\nwrong answers, lost leases included: %+v; hash check: %s\n", summary.Violations, summary.HashCheck)
 	return nil
+}
+
+// sampleGetRates returns the GETs that the store receives in each second until end.
+func (b *cappedBed) sampleGetRates(ctx context.Context, end time.Time) (rates []int64, err error) {
+	var lastCount int64
+	for lastTime := (time.Time{}); time.Now().Before(end); time.Sleep(time.Second) {
+		var stats devstore.Stats
+		if err := b.getJSON(ctx, storeEndpoint+"/_control/stats", &stats); err != nil {
+			return nil, err
+		}
+		count := stats.CountRequests("get")
+		if !lastTime.IsZero() {
+			rates = append(rates, int64(float64(count-lastCount)/time.Since(lastTime).Seconds()))
+		}
+		lastCount, lastTime = count, time.Now()
+	}
+	return rates, nil
 }
 
 func (b *cappedBed) printMilestones(restartTime time.Time) {
@@ -164,7 +203,7 @@ func (b *cappedBed) printMilestones(restartTime time.Time) {
 func printLatencies(summary *workload.Summary, restartOffset time.Duration) {
 	for first := 0; first < summary.Seconds; first += secondsPerRow {
 		fmt.Printf("from %4.0f s", float64(first)-restartOffset.Seconds())
-		for _, name := range []string{"write", "read"} {
+		for _, name := range []string{"write", "read", "lease"} {
 			points := summary.TimeSeries[name]
 			var latencies []float64
 			var count, errorCount uint64
