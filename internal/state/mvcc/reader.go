@@ -81,6 +81,10 @@ func (r *reader) getVersion(key []byte, revision int64, keysOnly bool, valueBuff
 	stored := newest.version
 	if err == nil && (newest.validFrom > revision || (!keysOnly && !newest.hasValue())) {
 		stored, err = r.store.findVersion(r.source, key, revision, keysOnly)
+		if err == nil && newest.validFrom <= revision && revision == r.stats.Revision {
+			// loadHead of a partial store leaves the value to this reader. Uncached, a hot key would cost a lookup for each read.
+			r.store.heads.complete(r.store.heads.computeFingerprint(key), &stored)
+		}
 	}
 	r.countWork(0, len(stored.value))
 	return r.deletions.resolveVersion(key, stored, revision), err
