@@ -47,6 +47,8 @@ type leaseChecker struct {
 	commitTimes map[uint64]time.Duration
 	// interruptions are the times of the scenario's LeaseFault, each with its recoveryAllowance.
 	interruptions []interval
+	// replayEnds holds when each member had last applied the entries that committed during an interruption.
+	replayEnds map[string]time.Duration
 
 	maxClockRate   float64
 	totalClockJump time.Duration
@@ -56,6 +58,7 @@ func newLeaseChecker(w *simulatedCluster) *leaseChecker {
 	return &leaseChecker{
 		simulatedCluster: w, promises: map[int64]leasePromise{}, endTimes: map[int64]time.Duration{}, commitTimes: map[uint64]time.Duration{}, maxClockRate: 1,
 		grantedTTLs: map[int64]time.Duration{}, renewedPositions: map[int64][]uint64{}, ownRenewals: map[ownRenewal]bool{},
+		replayEnds: map[string]time.Duration{},
 	}
 }
 

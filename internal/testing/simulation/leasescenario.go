@@ -107,6 +107,7 @@ func (w *simulatedCluster) injectLeaseFaults(ctx context.Context) error {
 		w.setWriteOutcomes(nil)
 		if w.scenario.LeaseFault != leaseFaultStalls {
 			w.extendInterruption(len(leases.interruptions) - 1)
+			w.recordReplayEnds(w.oracle.reference.getPosition())
 		}
 	}
 }
@@ -122,6 +123,19 @@ func (w *simulatedCluster) extendInterruption(index int) {
 				w.checker.leases.interruptions[index].end += step
 			}
 		})
+	}
+}
+
+// recordReplayEnds polls until every member has applied position. A member that cannot write gets no pin, so it falls behind.
+func (w *simulatedCluster) recordReplayEnds(position uint64) {
+	isReplaying := false
+	for _, m := range w.members {
+		if g := m.process.generation; g != nil && g.State().Position() < position {
+			w.checker.leases.replayEnds[m.process.name], isReplaying = w.Now(), true
+		}
+	}
+	if isReplaying {
+		w.AfterFunc(recoveryAllowance/10, func() { w.recordReplayEnds(position) })
 	}
 }
 
@@ -229,7 +243,7 @@ func (c *leaseChecker) checkRemainingTTL(g *generation, id int64, ttl time.Durat
 	}
 	// The member saw the renewal if it ran undisturbed from before it.
 	seenSince := renewedAt - maxTTLError
-	if w.scenario.LeaseFault != "" && seenSince > 0 && c.sumInterruptions(seenSince) == 0 && g.State().Position() >= position && reported < remaining-maxTTLError {
+	if w.scenario.LeaseFault != "" && seenSince > c.replayEnds[g.process.name] && c.sumInterruptions(seenSince) == 0 && g.State().Position() >= position && reported < remaining-maxTTLError {
 		w.failf(propertyLeaseExpiry, "%s reports a TTL of only %v for lease %d, which has %v left", g.process.name, reported, id, remaining)
 	}
 }
