@@ -137,6 +137,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	if err := g.WaitReady(ctx); err != nil {
 		return err
 	}
+	m.urgency.Deactivate()
 	defer m.startDiskAlarm(replicaCtx, g)()
 	m.waitUntilNeeded(servingCtx, g)
 	defer m.startLagMonitor(replicaCtx, g)()

@@ -23,6 +23,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 	"github.com/nilvane/tailrace/internal/replica/datadir"
 	"github.com/nilvane/tailrace/internal/replica/registry"
@@ -50,6 +51,8 @@ type member struct {
 	openStore StoreOpener
 	// targetTest must pass before the log runs.
 	targetTest targetTest
+	// urgency is active from a seal until the member serves again.
+	urgency retry.Urgency
 	// followLog is runGenerations, except in a log-only member.
 	followLog func(context.Context) error
 	// current is nil between generations.

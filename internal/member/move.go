@@ -37,6 +37,7 @@ type StoreOpener func(ctx context.Context, storeURL string) (objectstore.Backend
 func (m *member) runAcrossMoves(ctx context.Context, move cluster.Move, port *peerPort, metrics prometheus.Registerer) error {
 	defer func() { m.store.CloseConnections() }()
 	defer m.targetTest.stop()
+	ctx = retry.WithUrgency(ctx, &m.urgency)
 	for {
 		if move.ID == 0 {
 			err := m.runMemberships(ctx, port)
@@ -91,6 +92,7 @@ func (m *member) findSealedMove(ctx context.Context) (cluster.Move, error) {
 // followMove replaces m.store and m.identity with those of the move's target.
 func (m *member) followMove(ctx context.Context, move cluster.Move, port *peerPort, metrics prometheus.Registerer) error {
 	m.logger.Info("the log is sealed; following the cluster", "target", move.TargetURL)
+	m.urgency.ActivateFor(followHoldTimeout)
 	if m.openStore == nil {
 		return errors.New("it has no StoreOpener")
 	}
@@ -103,6 +105,7 @@ func (m *member) followMove(ctx context.Context, move cluster.Move, port *peerPo
 		target.CloseConnections()
 		return err
 	}
+	m.urgency.ActivateFor(followHoldTimeout) // The activation may have taken any time.
 	metrics.Unregister(m.store.Collector())
 	m.store.CloseConnections()
 	m.store, m.identity, m.requestRates = target, identity, requestRates{}

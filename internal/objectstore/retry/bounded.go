@@ -28,11 +28,17 @@ func DoBounded(ctx context.Context, request func(ctx context.Context) error) err
 func DoBoundedWithTimeout(ctx context.Context, attemptTimeout time.Duration, request func(ctx context.Context) error) error {
 	var system scheduler.System
 	var err error
-	contextErr := backoff{boundedInitialBackoff, boundedMaximumBackoff}.repeatAttempts(ctx, system, func(attemptCount int) bool {
-		attemptContext, cancel := system.WithTimeout(ctx, attemptTimeout)
+	var lastAttemptCount int
+	urgent, delays, minEndTime := newUrgentRequest(ctx), backoff{boundedInitialBackoff, boundedMaximumBackoff}, system.Now()
+	if urgent.urgency != nil {
+		delays.maximum, minEndTime = urgentMaximumBackoff, minEndTime+urgentMinimumDuration
+	}
+	contextErr := delays.repeatAttempts(ctx, system, func(attemptCount int) bool {
+		attemptContext, cancel := system.WithTimeout(ctx, urgent.beginAttempt(attemptTimeout))
 		defer cancel()
-		err = request(attemptContext)
-		return isDefinite(err) || attemptCount == boundedAttemptCount
+		err, lastAttemptCount = request(attemptContext), attemptCount
+		urgent.endAttempt(err, attemptContext.Err() != nil)
+		return isDefinite(err) || attemptCount >= boundedAttemptCount && system.Now() >= minEndTime
 	})
 	switch {
 	case contextErr != nil:
@@ -40,7 +46,7 @@ func DoBoundedWithTimeout(ctx context.Context, attemptTimeout time.Duration, req
 	case isDefinite(err), errors.Is(err, objectstore.ErrTokenRejected):
 		return err
 	default:
-		return fmt.Errorf("%w after %d attempts (check the endpoint and the network): %w", objectstore.ErrUnavailable, boundedAttemptCount, err)
+		return fmt.Errorf("%w after %d attempts (check the endpoint and the network): %w", objectstore.ErrUnavailable, lastAttemptCount, err)
 	}
 }
 

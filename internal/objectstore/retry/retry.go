@@ -50,7 +50,7 @@ type Store struct {
 // Do calls attempt until it returns nil or objectstore.ErrNotFound. The key
 // only labels warnings.
 func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
-	timeout := s.Timeout
+	timeout, urgent := s.Timeout, newUrgentRequest(ctx)
 	// Probes run beside the attempts: one that an outage swallows must not delay the next attempt.
 	var isProbeAnswered atomic.Bool
 	ctx, cancelProbes := s.Scheduler.WithCancel(ctx)
@@ -61,10 +61,15 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 		if isProbeAnswered.Swap(false) {
 			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
 		}
-		attemptContext, cancel := s.limitAttempt(ctx, timeout, attemptCount == 1)
+		attemptTimeout := urgent.beginAttempt(timeout)
+		attemptContext, cancel := s.limitAttempt(ctx, attemptTimeout, attemptCount == 1)
+		if attemptTimeout < timeout {
+			attemptContext = context.WithValue(attemptContext, shortenedAttemptKey{}, true)
+		}
 		err = attempt(attemptContext)
 		hasTimedOut := attemptContext.Err() != nil
 		cancel()
+		urgent.endAttempt(err, hasTimedOut)
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
 			return true
 		}

@@ -27,6 +27,9 @@ func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.
 	failureCount := 0
 	err := s.Do(ctx, key, func(attemptCtx context.Context) error {
 		err := attempt(attemptCtx)
+		if attemptCtx.Err() != nil && attemptCtx.Value(shortenedAttemptKey{}) != nil {
+			return err
+		}
 		if s.CountsAnyFailure && attemptCtx.Err() != nil {
 			// The attempt has left no time for the read of referenceKey.
 			var cancel context.CancelFunc

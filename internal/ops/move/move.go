@@ -33,6 +33,8 @@ import (
 
 const (
 	requestTimeout = 2 * time.Second
+	// urgencyDuration exceeds any cut-over on working stores.
+	urgencyDuration = time.Minute
 	// What remains after a round is what the cluster wrote during it. So the seal
 	// follows a round that was short or, on a store with a high latency, small.
 	shortRoundDuration    = 2 * time.Second
@@ -262,6 +264,9 @@ func (p *Plan) copyInRounds(ctx context.Context, log *logCopier, checkpoints *ch
 func (p *Plan) cutOver(ctx context.Context, move cluster.Move, reservation cluster.Reservation, log *logCopier, checkpoints *checkpoint.Transfer) error {
 	p.config.Logger.Info("sealing the source; if this command is interrupted now, repeat it at once")
 	startTime := time.Now()
+	var urgency retry.Urgency
+	urgency.ActivateFor(urgencyDuration)
+	ctx = retry.WithUrgency(ctx, &urgency)
 	if err := log.sealAndCopy(ctx, move); err != nil {
 		return err
 	}

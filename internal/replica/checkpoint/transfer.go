@@ -152,7 +152,7 @@ func (t *Transfer) CopyCheckpoints(ctx context.Context) (isRestorable bool, err 
 	return isRestorable, t.updateListing(ctx, FormatVerifiedKey, inTarget.verified, inSource.verified, nil)
 }
 
-// getWriter returns the target's store with a timeout for byteCount. After the seal, each lost response pauses the cluster for that long.
+// getWriter returns the target's store with a timeout for byteCount. After the seal, each lost response pauses the cluster for a part of it.
 func (t *Transfer) getWriter(byteCount int) retry.Store {
 	store := t.target.store
 	store.Timeout = minWriteTimeout + (store.Timeout-minWriteTimeout)*time.Duration(min(byteCount, DefaultChunkSize))/DefaultChunkSize

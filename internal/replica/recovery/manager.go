@@ -92,6 +92,8 @@ type Manager struct {
 
 	// stop is the result of classifyContradiction, if any.
 	stop *datadir.StopError
+	// isSealed is set if Run has ended at the seal of a move.
+	isSealed bool
 	// hasReleasedReplaced is the result of HasReleasedReplacedState.
 	hasReleasedReplaced atomic.Bool
 
@@ -271,6 +273,7 @@ func (m *Manager) HasReleasedReplacedState() bool { return m.hasReleasedReplaced
 // and then ensures that the next Open restores. It turns a contradiction that no
 // restore repairs into a *datadir.StopError, which the next Open returns too.
 func (m *Manager) ClassifyFailure(cause error) error {
+	m.isSealed = errors.As(cause, new(*logformat.SealedError))
 	if stop := m.classifyContradiction(cmp.Or(m.logStore.GetIdentityFailure(), cause)); stop != nil {
 		if err := m.reports.RecordStop(stop); err != nil || stop.Kind != datadir.StopForGap {
 			return errors.Join(stop, err)
@@ -330,7 +333,8 @@ func (m *Manager) Close() error {
 	m.updateProgress(func(progress *registry.Progress) { progress.IsReady = false })
 	ctx, cancel := m.config.Scheduler.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
-	if m.logStore.GetIdentityFailure() == nil {
+	// Clients wait during a move, and a sealed log needs no further truncation.
+	if m.logStore.GetIdentityFailure() == nil && !m.isSealed {
 		if err := m.pins.ReleaseAll(ctx); err != nil {
 			m.config.Logger.Warn("pins remain in the bucket", "error", err)
 		}
