@@ -205,6 +205,8 @@ func BenchmarkRead(b *testing.B) {
 	oldRevision, everything := store.Revision(), Query{Key: []byte("/registry/"), End: []byte("/registry0")}
 	writeKeys(b, store, *benchmarkKeyCount/10, 0, func(int) []byte { return drawSkewedKey() })
 	writeKeys(b, store, *benchmarkKeyCount/10, 0, func(int) []byte { return append(drawSkewedKey(), 'x') })
+	idleRevision := store.Revision() + 1
+	writeKeys(b, store, *benchmarkKeyCount/20, 0, func(index int) []byte { return fmt.Appendf(nil, "/unwatched/%d", index) })
 	runReads := func(name string, read func(view *View) error) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
@@ -245,6 +247,12 @@ func BenchmarkRead(b *testing.B) {
 			query.Key = getSuccessor(page.keyValues[len(page.keyValues)-1].Key)
 		}
 		return nil
+	})
+	runReads("ResumeIdleThousandKeyWatch", func(*View) error {
+		key := formatBenchmarkKey(rand.IntN(*benchmarkKeyCount))
+		prefix := key[:len(key)-3]
+		_, err := store.ReadEvents(EventQuery{Key: prefix, End: append(slices.Clone(prefix), 0xFF), FromRevision: idleRevision, ByteLimit: 1 << 20})
+		return err
 	})
 	for name, prefixTrim := range map[string]int{"ResumeKeyWatch": 0, "ResumeTenKeyWatch": 1} {
 		runReads(name, func(*View) error {

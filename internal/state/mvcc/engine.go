@@ -64,6 +64,9 @@ type limits struct {
 	minIndexSteps, maxIndexSteps int64
 	// maxLogEntries bounds ReadEvents' scan of the event log.
 	maxLogEntries int
+	// maxChangeIndexRevisions and maxChangeIndexBytes bound a changeIndex.
+	maxChangeIndexRevisions int64
+	maxChangeIndexBytes     int
 	// preloadStepKeys is the number of heads that preloadHeads reads with one iterator.
 	preloadStepKeys int
 	// hashTaskBuckets is the number of buckets in one task of HashKV.
@@ -81,6 +84,7 @@ var productionLimits = limits{
 	bucketWeight: 256, trackedLeaseKeys: 4096, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 4096, minSortedRows: 256, mergedFlushCount: 8,
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
 	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64, mergeStepBuckets: 256, blobMergeDepth: 256,
+	maxChangeIndexRevisions: 256 << 10, maxChangeIndexBytes: 16 << 20,
 }
 
 var deterministicLimits = limits{
@@ -88,6 +92,7 @@ var deterministicLimits = limits{
 	bucketWeight: 4, trackedLeaseKeys: 3, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4, minSortedRows: 4, mergedFlushCount: 4,
 	minIndexSteps: 4, maxIndexSteps: 64, maxLogEntries: 64, fileBufferBytes: 256,
 	preloadStepKeys: 16, hashTaskBuckets: 2, maxMetadataBytes: 512 << 20, maxSkippedKeys: 3, mergeStepBuckets: 8, blobMergeDepth: 8,
+	maxChangeIndexRevisions: 16, maxChangeIndexBytes: 2 << 10,
 }
 
 // getCompactionConcurrency leaves half of the processors to requests, because a compaction keeps one until the

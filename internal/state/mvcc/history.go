@@ -27,8 +27,16 @@ func (s *Store) ReadEvents(query EventQuery) (EventResult, error) {
 	}
 	events := eventReader{reader: &current.reader, query: query, rows: pointReader{source: current.source, blobs: s.blobs}}
 	events.result.NextRevision = max(query.FromRevision, query.ToRevision+1)
+	index := s.changeIndexes.getIndex()
+	isIndexed := index.coversRevisions(query.FromRevision, query.ToRevision)
+	if isIndexed && !index.hasEvent(newKeyRange(query.Key, query.End), query.FromRevision, query.ToRevision) {
+		return events.result, nil
+	}
 	events.prefetchEvents()
-	if err := events.readEvents(); err != nil {
+	if err = events.readEvents(); err == nil && !isIndexed && len(events.result.Events) == 0 {
+		err = s.changeIndexes.recordEmptyRead(&current.reader, query.FromRevision, events.stepCount)
+	}
+	if err != nil {
 		return EventResult{}, s.fail(err)
 	}
 	return events.result, nil
@@ -41,6 +49,8 @@ type eventReader struct {
 	rows   pointReader
 	result EventResult
 	size   int
+	// stepCount counts the rows of the index and the entries of the log that were visited.
+	stepCount int64
 	// last is the cursor after the last event of result.
 	last EventCursor
 	// unread holds the range tombstones whose events belong in the result.
@@ -103,6 +113,7 @@ func (e *eventReader) readLog(keys keyRange) error {
 		if proceed, err := e.appendDeletionsBefore(eventID{entry.current.revision(), entry.current.subrevision()}); err != nil || !proceed {
 			return false, err
 		}
+		e.stepCount++
 		if remainingEntries--; remainingEntries < 0 && entry.current.subrevision() == 0 {
 			e.result.NextRevision = entry.current.revision()
 			return false, nil
@@ -130,6 +141,7 @@ func (e *eventReader) findChangesInIndex(keys keyRange) (changes []keyVersion, i
 	}
 	err = scanRows(e.source, keys, func(cursor *indexCursor) (bool, error) {
 		budget--
+		e.stepCount++
 		switch revision := cursor.header.revision(); {
 		case budget < 0:
 			return false, nil

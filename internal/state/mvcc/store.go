@@ -29,6 +29,7 @@ type Store struct {
 	lastInsertion atomic.Pointer[insertion]
 	openSnapshots sync.WaitGroup
 	historicTrees historicTrees
+	changeIndexes changeIndexCache
 	// hashSlot holds an element while HashKV runs.
 	hashSlot chan struct{}
 
