@@ -19,7 +19,7 @@ const (
 	urgentMinimumDuration = 4 * time.Second
 )
 
-// Urgency shortens the timeouts of Store and DoBounded while the whole cluster waits for their requests, as after the seal
+// Urgency shortens the timeouts of Store and DoBounded while a delay costs more than a repeated request, as after the seal
 // of a move. A timeout doubles at each expiry, up to the usual one. The zero value is inactive. It uses the system clock.
 type Urgency struct {
 	// endTime is nil or past while the urgency is inactive.

@@ -33,8 +33,8 @@ import (
 
 const (
 	requestTimeout = 2 * time.Second
-	// urgencyDuration exceeds any cut-over on working stores.
-	urgencyDuration = time.Minute
+	// urgencyDuration exceeds a cut-over, and a round that is not limited by bandwidth.
+	urgencyDuration = 20 * time.Second
 	// What remains after a round is what the cluster wrote during it. So the seal
 	// follows a round that was short or, on a store with a high latency, small.
 	shortRoundDuration    = 2 * time.Second
@@ -229,6 +229,9 @@ func addLocation(store objectstore.Backend, err error) error {
 
 // copyInRounds returns once the target lacks only what the cluster has written in the last moments.
 func (p *Plan) copyInRounds(ctx context.Context, log *logCopier, checkpoints *checkpoint.Transfer) error {
+	var urgency retry.Urgency
+	var previousDuration time.Duration
+	ctx = retry.WithUrgency(ctx, &urgency)
 	for roundCount, unrestorableCount := 1, 0; ; roundCount++ {
 		startTime, startObjectCount, startBytes := time.Now(), p.progress.objectCount.Load(), p.progress.byteCount.Load()
 		var isRestorable bool
@@ -244,7 +247,15 @@ func (p *Plan) copyInRounds(ctx context.Context, log *logCopier, checkpoints *ch
 			return err
 		}
 		duration := time.Since(startTime)
-		isSmall := p.progress.objectCount.Load()-startObjectCount <= smallRoundObjectCount && p.progress.byteCount.Load()-startBytes <= smallRoundBytes
+		hasFewBytes := p.progress.byteCount.Load()-startBytes <= smallRoundBytes
+		// A round copies the writes of the previous one. If it has stalled, more than that remains.
+		isSmall := hasFewBytes && p.progress.objectCount.Load()-startObjectCount <= smallRoundObjectCount && duration <= 2*previousDuration
+		// With the usual timeouts, a round with a lost response is not short. Short ones would waste the bandwidth of a large round.
+		if previousDuration = duration; hasFewBytes {
+			urgency.ActivateFor(urgencyDuration)
+		} else {
+			urgency.Deactivate()
+		}
 		if unrestorableCount++; isRestorable {
 			unrestorableCount = 0
 		}
