@@ -39,10 +39,14 @@ const (
 
 // newStoreCommand reaches the store in each of its dialects.
 func (f *fixture) newStoreCommand(arguments ...string) *exec.Cmd {
+	return f.newStoreCommandWithTimeout(waitTimeout, arguments...)
+}
+
+func (f *fixture) newStoreCommandWithTimeout(timeout time.Duration, arguments ...string) *exec.Cmd {
 	for _, scheme := range []string{"s3", "az", "gs"} {
 		arguments = append(devcluster.ListStoreFlags(scheme+":", f.Store.Endpoint)[2:], arguments...)
 	}
-	return testcluster.NewCommand(f.t, waitTimeout, arguments...)
+	return testcluster.NewCommand(f.t, timeout, arguments...)
 }
 
 func (f *fixture) runStoreCommand(arguments ...string) string {
@@ -115,6 +119,9 @@ type interceptedMove struct {
 	command *exec.Cmd
 	output  strings.Builder
 	exited  chan error
+	// killTimer ends the command at deadline.
+	killTimer *time.Timer
+	deadline  time.Time
 }
 
 // startInterceptedMove calls intercept for each request. forward sends it to the store, even after its timeout.
@@ -146,11 +153,23 @@ func (f *fixture) startFilteredMove(intercept func(methodAndPath string, forward
 	}))
 	f.t.Cleanup(server.Close)
 	move := &interceptedMove{f: f, exited: make(chan error, 1)}
-	move.command = f.newStoreCommand("move", "--from", devcluster.StoreURL, "--store", secondStoreURL, "--yes", "--s3-endpoint", server.URL)
+	move.command = f.newStoreCommandWithTimeout(time.Hour, "move", "--from", devcluster.StoreURL, "--store", secondStoreURL, "--yes", "--s3-endpoint", server.URL)
 	move.command.Stdout, move.command.Stderr = &move.output, &move.output
 	require.NoError(f.t, move.command.Start())
+	move.deadline = time.Now().Add(waitTimeout)
+	move.killTimer = time.AfterFunc(waitTimeout, func() { _ = move.command.Process.Kill() }) // It may have exited.
 	go func() { move.exited <- move.command.Wait() }()
 	return move
+}
+
+// suspendTimeout keeps the time in which the test blocks all requests from counting against the command.
+func (m *interceptedMove) suspendTimeout() (resume func()) {
+	m.killTimer.Stop()
+	remaining := time.Until(m.deadline)
+	return func() {
+		m.deadline = time.Now().Add(remaining)
+		m.killTimer.Reset(remaining)
+	}
 }
 
 // waitForEvent fails the test if the command ends first.
@@ -216,10 +235,12 @@ func TestTruncationOvertakesMove(t *testing.T) {
 	})
 	for step := 1; step <= stepCount; step++ {
 		move.waitForEvent(delayed)
+		resumeTimeout := move.suspendTimeout()
 		// A seal at a position that is not yet truncated would end the log.
 		for endSegment := (f.getLastNumber("log/") + logformat.ClaimWindow) / segmentSize; f.getLastNumber("retired/") <= endSegment; {
 			f.waitForTruncation()
 		}
+		resumeTimeout()
 		resumed <- struct{}{}
 	}
 	err := <-move.exited
