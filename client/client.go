@@ -85,10 +85,12 @@ type Options struct {
 // the highest revision seen, so use one result for one cluster only.
 func DialOptions(options Options) []grpc.DialOption {
 	retries := retryPolicy{
-		attemptTimeout:  cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout),
-		maxAttempts:     cmp.Or(options.MaxAttempts, DefaultMaxAttempts),
-		overloadTimeout: options.OverloadTimeout,
-		hedger:          &hedger{isDisabled: options.DisableHedging},
+		attemptTimeout:   cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout),
+		maxAttempts:      cmp.Or(options.MaxAttempts, DefaultMaxAttempts),
+		overloadTimeout:  options.OverloadTimeout,
+		writeBudget:      &retryBudget{},
+		largeWriteBudget: &retryBudget{},
+		hedger:           &hedger{isDisabled: options.DisableHedging},
 	}
 	revisions := cmp.Or(options.Revisions, new(RevisionTracker))
 	config := balancerConfig{ClusterName: options.ClusterName, Zone: options.Zone, ProbeInterval: cmp.Or(max(options.ProbeInterval, 0), DefaultProbeInterval)}

@@ -102,6 +102,12 @@ func (h *hedger) isInOutage(kind callKind) bool {
 	return kind.needsStore() && h.failureCount >= outageFailureCount
 }
 
+func (h *hedger) isOverloaded() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return time.Since(h.overloadedAt) < overloadPause
+}
+
 func (h *hedger) getDelay(kind callKind) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -39,6 +39,8 @@ type retryPolicy struct {
 	maxAttempts     int
 	overloadTimeout time.Duration
 	hedger          *hedger
+	// Small and large writes have separate budgets, so that bulk data does not delay the release of a lock.
+	writeBudget, largeWriteBudget *retryBudget
 }
 
 func (p retryPolicy) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) (err error) {
@@ -82,6 +84,10 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	if policy.strategy == hedge {
 		send = (&responseGate{kind: kind, send: send}).sendCopy
 	}
+	budget, tookCredit := p.writeBudget, false
+	if kind == largeWrite {
+		budget = p.largeWriteBudget
+	}
 	// unknownCount attempts of a write may have applied, late included.
 	timeout, unknownCount := max(p.attemptTimeout, 2*p.hedger.getLastLatency(kind)), 0
 	for attempt, startTime := 1, time.Now(); ; attempt++ {
@@ -96,6 +102,9 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 			}
 		} else {
 			member, err = invokeMovable(ctx, &selection{avoided: member}, result, send)
+		}
+		if err == nil && kind.isWrite() {
+			budget.observeSuccess(request, tookCredit)
 		}
 		outcome := kind.classifyOutcome(err)
 		switch code := status.Code(err); {
@@ -113,10 +122,8 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 		if mayHaveApplied && isTokenError(err) && attempt < p.maxAttempts && refreshToken(ctx, conn) {
 			outcome, member = transientRefusal, avoided
 		}
-		if kind == largeWrite && errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) && !mayHaveApplied &&
-			p.overloadTimeout > 0 && time.Since(startTime) >= p.overloadTimeout {
-			return err
-		}
+		isRefused := errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+		hasOverloadTimeout := kind == largeWrite && isRefused && !mayHaveApplied && p.overloadTimeout > 0
 		if outcome == permanentRefusal || attempt >= p.maxAttempts {
 			// A caller of the proxy logs in again only if it gets the token error.
 			if unknownCount == 1 && late != nil && isTokenError(err) && late.waitForRefusal(timeout) {
@@ -127,8 +134,18 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 			}
 			return err
 		}
-		if err := waitForBackoff(ctx, backoffStep); err != nil {
-			return err
+		for ; ; backoffStep++ {
+			if hasOverloadTimeout && time.Since(startTime) >= p.overloadTimeout {
+				return err
+			}
+			if err := waitForBackoff(ctx, backoffStep); err != nil {
+				return err
+			}
+			// In an overload, a write that has timed out probably waits in its member's queue.
+			needsCredit := kind.isWrite() && (isRefused || errors.Is(err, rpctypes.ErrGRPCTimeout) && p.hedger.isOverloaded())
+			if tookCredit = needsCredit && budget.takeCredit(request); tookCredit || !needsCredit {
+				break
+			}
 		}
 	}
 }
