@@ -36,7 +36,10 @@ A limit that appears while members run at first still stalled all writes for eac
 | Each member remembers its smallest refused claim for a minute | **Chosen.** It halves claims of several batches, and drops a batch that is too large alone. A record of 512 KiB has a batch of its own. |
 
 The writer gets the cause at once, as an unknown outcome, because a member with another route may commit the batch. A follower, which claims nothing, still times out.
-Until a member knows the limit, a batch of many smaller records can exceed it, and they all fail. Chunks of checkpoints are not split, so the log grows until the limit is raised.
+Until a member knows the limit, a batch of many smaller records can exceed it, and they all fail. Closing every batch at 512 KiB would prevent that, at a cost for all clusters that was not measured.
+
+A rejected chunk at first stalled the checkpoint, and so truncation, until the limit was raised. It now fails the checkpoint, and that member uses chunks of 512 KiB until its next start.
+It uploads all files again once, and without the measurements of the rate control. A lower limit, or a manifest above the limit, still fails every checkpoint.
 
 ## A batch partly fails
 
@@ -61,6 +64,8 @@ The reserve was first left out, on the guess that an empty record would fit. One
 With the reserve, nine runs recovered from 128 KiB above the quota. In the next, all members exited: the repairer also calls `Reconcile`, which had begun to return `ErrFull`. Only the collector now uses that variant.
 
 A bucket that is further above its quota than the reserve and the expired checkpoints together stays full until the quota is raised. So does one whose members have all stopped, because a start needs writes.
+A starting member could delete the reserve, and that was rejected without a trial: it cannot tell whether others run, because their heartbeats fail too. A restart before anything is due for deletion
+would then spend the reserve on new writes, and leave a bucket full that would have recovered.
 
 Its test failed now and then, for two reasons. `verify` could run before members had restored the listing that the test itself deletes; it now waits for that. And the collector deleted a checkpoint's listing and its files in one batch,
 which a store executes in any order, so `verify` once found a listed checkpoint without a chunk. That cause is inferred from the times in one log. Listings now go first, and 24 further runs passed where 6 of 8 pairs had failed.

@@ -3,6 +3,9 @@ package faults
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
@@ -56,4 +60,23 @@ func TestPutAboveNewBodyLimitFailsAlone(t *testing.T) {
 	response, err := clients[0].Get(t.Context(), "large")
 	require.NoError(t, err)
 	assert.Empty(t, response.Kvs)
+}
+
+func TestCheckpointCompletesUnderNewBodyLimit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 1, ServeFlags: []string{"--checkpoint-interval", "1s"}})
+	cluster.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.MaxBodyBytes = 1 << 20 })
+	member, client, value := cluster.Members[0], cluster.NewClient(), make([]byte, 400_000)
+	uploadAfterRejection := regexp.MustCompile(`(?s)uploading smaller chunks.*uploaded a checkpoint`)
+	keyCount := 0
+	testassert.WaitUntil(t, "a chunk is rejected", func() bool {
+		rand.Read(value)
+		testassert.RequireOK(client.Put(t.Context(), fmt.Sprint(keyCount), string(value)))(t)
+		keyCount++
+		return strings.Contains(member.ReadLog(), "uploading smaller chunks")
+	})
+	testassert.WaitUntil(t, "a checkpoint follows", func() bool { return uploadAfterRejection.MatchString(member.ReadLog()) })
+	member.Stop()
+	output, err := testcluster.NewCommand(t, waitTimeout, "verify", "--store", cluster.StoreURL(), "--s3-endpoint", cluster.Store.Endpoint).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }

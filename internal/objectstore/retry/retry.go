@@ -134,6 +134,11 @@ func (s Store) PutUnlessFull(ctx context.Context, key string, body []byte) error
 	return doUntilError(ctx, key, objectstore.ErrFull, s.Do, func(ctx context.Context) error { return s.Store.Put(ctx, key, body) })
 }
 
+// DoUnlessTooLarge is Do for a write whose caller can use smaller objects. It may return objectstore.ErrTooLarge.
+func (s Store) DoUnlessTooLarge(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
+	return doUntilError(ctx, key, objectstore.ErrTooLarge, s.Do, attempt)
+}
+
 // Copy copies an object within the store. It may also return objectstore.ErrCopyUnsupported, or ErrUnreadable
 // if the copy keeps failing while the store is available. After either, the caller must upload the content.
 func (s Store) Copy(ctx context.Context, sourceKey, targetKey string) (digest []byte, err error) {

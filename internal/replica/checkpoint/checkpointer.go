@@ -15,6 +15,10 @@ import (
 	"github.com/nilvane/tailrace/internal/state/catalog"
 )
 
+// reducedChunkSize fits the body limit of 1 MiB that a gateway may have gained since the member's start.
+// Such chunks are too small for the rateController's measurements, so uploads are slower.
+const reducedChunkSize = 512 << 10
+
 var errSuperseded = errors.New("checkpoint was cancelled through the log")
 
 // Log is a member's access to the replicated catalog.
@@ -310,6 +314,10 @@ func (c *Checkpointer) uploadAndPublish(ctx context.Context, pending catalog.Che
 	group.Go(func() error { return c.reportProgress(reportContext, pending, transfer) })
 	if err := errors.Join(group.Wait(), c.config.FS.RemoveAll(c.config.Directory)); err != nil {
 		c.hasCopyFailed = c.hasCopyFailed || errors.Is(err, errCopyFailed)
+		if errors.Is(err, objectstore.ErrTooLarge) && c.config.ChunkSize > reducedChunkSize {
+			c.config.ChunkSize = reducedChunkSize
+			c.config.Logger.Warn("uploading smaller chunks until the next start, which fails unless the store's body limit is raised", "chunk_bytes", reducedChunkSize)
+		}
 		return err
 	}
 	c.localFiles = indexFiles(manifest.Files)
