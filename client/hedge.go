@@ -32,6 +32,8 @@ const (
 	reservedCredit = maxHedgeCredit / 4
 	// overloadPause is how long no call is hedged after a member has reported overload.
 	overloadPause = time.Second
+	// overloadMemory is how long a timeout is then taken for overload, because refusals arrive late over a full link.
+	overloadMemory = 5 * time.Second
 	// outageFailureCount consecutive failures of calls that need the store, on whichever members, count as its outage.
 	outageFailureCount = 32
 	// largeWriteBytes is the request size from which a write is a largeWrite.
@@ -105,7 +107,7 @@ func (h *hedger) isInOutage(kind callKind) bool {
 func (h *hedger) isOverloaded() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return time.Since(h.overloadedAt) < overloadPause
+	return time.Since(h.overloadedAt) < overloadMemory
 }
 
 func (h *hedger) getDelay(kind callKind) time.Duration {

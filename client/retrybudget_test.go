@@ -36,9 +36,9 @@ func TestRefusedWritesAreRepeatedWithinABudget(t *testing.T) {
 				time.Sleep(overloadDuration - 100*time.Millisecond)
 				repetitionCount := len(cluster.getCalls()) - writeCount
 				assert.Positive(t, repetitionCount)
-				assert.Less(t, repetitionCount*valueBytes, 512<<10, "bytes repeated during the overload")
+				assert.Less(t, repetitionCount*valueBytes, 256<<10, "bytes repeated during the overload")
 				writes.Wait()
-				assert.Less(t, time.Since(overloadEnd), 5*time.Second, "time to drain the backlog")
+				assert.Less(t, time.Since(overloadEnd), 10*time.Second, "time to drain the backlog")
 			})
 		})
 	}
