@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -45,6 +46,8 @@ type Config struct {
 	User, Password string
 	// TLS, unless nil, is for Endpoints. A proxy serves without it.
 	TLS *tls.Config
+	// TLSEndpoints maps any of Endpoints to the URL that clients dial instead. The history keeps the names of Endpoints.
+	TLSEndpoints map[string]string
 	// RequestRate is the number of arrivals per second, over all clients.
 	RequestRate int
 	KeyCount    int
@@ -220,6 +223,10 @@ func (r *Recorder) addSession(name string, endpoints []string, options ...grpc.D
 	tlsConfig := r.config.TLS
 	if endpoints[0] == r.config.ProxyEndpoint {
 		tlsConfig = nil
+	}
+	endpoints = slices.Clone(endpoints)
+	for index, endpoint := range endpoints {
+		endpoints[index] = cmp.Or(r.config.TLSEndpoints[endpoint], endpoint)
 	}
 	etcd, err := clientv3.New(clientv3.Config{
 		TLS: tlsConfig, Username: r.config.User, Password: r.config.Password,
