@@ -12,22 +12,34 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
-// reserveRead waits until the connection of ctx has memory for one read of the
-// store, and then for a slot. stream.holdEvents charges what the read returns.
+// reserveRead waits for a slot, and for the memory of one read of the store on the connection of ctx.
+// It holds neither while it waits for the other: a client that does not read would keep the slot, and
+// the streams that resume after a restart would take all memory for responses. stream.holdEvents charges what the read returns.
 func (h *Hub) reserveRead(ctx context.Context) (release func(), err error) {
 	account, byteCount := &budget.GetClient(ctx).Responses, int64(h.options.MaxWholeBytes)
-	if err := account.Reserve(ctx, byteCount); err != nil {
-		return nil, err
-	}
-	select {
-	case h.historyReadSlots <- struct{}{}:
-		return func() {
-			<-h.historyReadSlots
-			account.Release(byteCount)
-		}, nil
-	case <-ctx.Done():
+	release = func() {
+		<-h.historyReadSlots
 		account.Release(byteCount)
-		return nil, context.Cause(ctx)
+	}
+	for {
+		if err := account.Reserve(ctx, byteCount); err != nil {
+			return nil, err
+		}
+		select {
+		case h.historyReadSlots <- struct{}{}:
+			return release, nil
+		default:
+			account.Release(byteCount)
+		}
+		select {
+		case h.historyReadSlots <- struct{}{}:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		if account.TryCharge(byteCount) {
+			return release, nil
+		}
+		<-h.historyReadSlots
 	}
 }
 
