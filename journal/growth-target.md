@@ -72,7 +72,7 @@ Each level of the narrow trees added about 14 ms to a write, at a round trip of 
 |---|---|
 | CUBIC instead of these VMs' BBR | 23,400 instead of 16,200 writes a second. The hosts were also quieter, and a later run with CUBIC had 16,300, so no gain is established |
 | The generator's default `--hang-timeout` of 2 s | Clients left slow followers for the core and filled its tunnels: 86,000 reconnections in 20 s |
-| **Checkpoints on the highest IDs.** The lowest form the core, and an author moves 33 MB/s each way | Kept, and not measured alone |
+| **Checkpoints on the highest IDs.** The lowest form the core, and an author moves 33 MB/s each way | Kept, and not measured alone. It favoured distant members, whose upload of 84 MB then filled their region's link for 48-72 s, against 7 s at home (10.44). They now rank last. |
 | Spaced responses to reads, and two followers for each core member | The results were lost |
 
 Not built: followers that submit batches and ask for read proofs directly at the core, which would remove the upward half of the levels' cost, and pacing of reads and events in favour of the log on a full link.

@@ -34,6 +34,8 @@ type Status struct {
 	// IsFollower means that the member leaves the races to a core. FollowerCount members have it as their parent.
 	IsFollower    bool
 	FollowerCount int
+	// IsDistant means that the core has a member in a region that is nearer to the store.
+	IsDistant bool
 	// ConfirmedAt is the scheduler time at which the store last confirmed an
 	// entry or the tail, to this member or to a peer that passed it on.
 	ConfirmedAt time.Duration
@@ -68,7 +70,7 @@ func (p *protocol) getStatus() Status {
 	vacantPosition, vacantAt := p.checker.GetLastVacancy()
 	return Status{
 		Counters: p.counters, Committed: p.committed, Frontier: p.frontier, ConfirmedAt: p.confirmedAt,
-		GroupSize: p.tree.countGroupMembers(), IsFollower: p.tree.isFollower(), FollowerCount: p.tree.countFollowers(),
+		GroupSize: p.tree.countGroupMembers(), IsFollower: p.tree.isFollower(), FollowerCount: p.tree.countFollowers(), IsDistant: p.tree.role.isDistant,
 		QueueDelay: p.flow.own.GetDelay(), WindowBytes: p.flow.window.GetSize(), IsCongested: p.flow.own.IsCongested(),
 		IsGroupCongested: p.flow.shared.IsCongested() && p.tree.countGroupMembers() > 1,
 		VacantPosition:   vacantPosition, VacantAt: vacantAt,

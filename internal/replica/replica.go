@@ -185,6 +185,9 @@ func (r *Replica) Leases() *lease.Expirer { return r.expirer }
 // Log returns the shared log, for its peer messages and status.
 func (r *Replica) Log() *log.Log { return r.log }
 
+// IsDistant reports whether other members are in a region that is nearer to the store.
+func (r *Replica) IsDistant() bool { return r.log.Status().IsDistant }
+
 // IsStoreReachable reports whether the store has recently confirmed anything
 // to this member, directly or through a peer, and lets its writes commit.
 func (r *Replica) IsStoreReachable() bool {

@@ -62,6 +62,8 @@ type Config struct {
 	// GetPeerIDs returns the other members that appear to serve.
 	GetPeerIDs       func() []uint64
 	IsStoreReachable func() bool
+	// IsDistant reports whether other members are in a region that is nearer to the store.
+	IsDistant func() bool
 	// IsRestoring reports whether a member appears to be replacing its database.
 	IsRestoring func(memberID uint64) bool
 	// GetDamagedPosition returns the highest applied position that a restore cannot read, or 0.
@@ -213,6 +215,7 @@ func (c *Checkpointer) isDue(current catalog.Catalog) bool {
 // first, because only its files match the parent's. The newest one's author is
 // last, so that the two checkpoints come from different disks. Otherwise higher
 // IDs precede: the log's core and parents have the lowest, and need their links.
+// A distant member follows all others, because its upload would cross the link that carries its region's log.
 func (c *Checkpointer) getRank(current catalog.Catalog) int {
 	parentAuthorID, newestAuthorID := current.GetFallback().AuthorID, current.GetNewest().AuthorID
 	getPriority := func(memberID uint64) int {
@@ -233,6 +236,9 @@ func (c *Checkpointer) getRank(current catalog.Catalog) int {
 	}
 	if parentAuthorID != 0 && ownPriority != 0 && !slices.Contains(peerIDs, parentAuthorID) {
 		rank++ // The parent's author may be restarting.
+	}
+	if c.config.IsDistant() {
+		rank += len(peerIDs) + 2
 	}
 	return rank
 }

@@ -39,6 +39,23 @@ func TestCheckpointsAreIncrementalAndDisjoint(t *testing.T) {
 	}
 }
 
+func TestDistantMemberAuthorsOnlyWithoutOthers(t *testing.T) {
+	runCluster(t, 1, 5, func(ctx context.Context, cluster *testCluster) {
+		const homeCount = 2
+		require.Greater(t, cluster.addCheckpoints(ctx, 2).AuthorID, uint64(homeCount))
+		for _, member := range cluster.members[homeCount:] {
+			member.isDistant = true
+		}
+		for range 4 {
+			assert.LessOrEqual(t, cluster.addCheckpoints(ctx, 1).AuthorID, uint64(homeCount))
+		}
+		for _, member := range cluster.members[:homeCount] {
+			member.process.Kill()
+		}
+		assert.Greater(t, cluster.addCheckpoints(ctx, 1).AuthorID, uint64(homeCount))
+	})
+}
+
 func TestIdleClusterTakesNoCheckpoint(t *testing.T) {
 	runCluster(t, 1, 3, func(ctx context.Context, cluster *testCluster) {
 		newest := cluster.addCheckpoints(ctx, 1)

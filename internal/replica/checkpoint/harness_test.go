@@ -49,7 +49,7 @@ type testMember struct {
 	validationErr error
 	runErr        error
 
-	isDatabaseNew, isRestoring bool
+	isDatabaseNew, isRestoring, isDistant bool
 }
 
 type testLog struct {
@@ -111,6 +111,7 @@ func (c *testCluster) startMember(ctx context.Context, member *testMember) {
 			return ids
 		},
 		IsStoreReachable: func() bool { return true }, IsDatabaseNew: member.isDatabaseNew, RestoredFiles: member.restoredFiles,
+		IsDistant:   func() bool { return member.isDistant },
 		IsRestoring: func(memberID uint64) bool { return c.members[memberID-1].isRestoring },
 	})
 	member.process.Go(func() {

@@ -69,6 +69,7 @@ type Replica interface {
 	WaitReady(ctx context.Context) error
 	Propose(ctx context.Context, proposal command.Command) (state.Result, error)
 	IsStoreReachable() bool
+	IsDistant() bool
 	MeasureCheckpointAge(id uint64) time.Duration
 }
 
