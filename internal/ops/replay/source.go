@@ -97,11 +97,20 @@ func (s *Source) FindWitness(ctx context.Context, witnesses []integrity.Witness,
 	var lastEntry integrity.Witness
 	lacksPredecessor := false
 	for _, position := range slices.Backward(positions) {
-		if entry, isValid, err := s.ReadEntry(ctx, position); err != nil {
+		object, err := s.getFinalLogStore().ReadEntry(ctx, position)
+		isTruncated := false
+		if err == nil && object.Kind == logstore.KindVacant {
+			isTruncated, err = s.IsRetired(ctx, position)
+		}
+		if err != nil {
 			return integrity.Witness{}, err
-		} else if isValid {
-			lastEntry = integrity.Witness{Position: entry.GetProvenPosition(), Key: logformat.FormatName(position)}
-			lacksPredecessor = entry.Predecessor.Position == 0
+		}
+		if isTruncated {
+			break // Truncation has overtaken the listing. Each lower position would cost another round trip.
+		}
+		if object.Kind == logstore.KindEntry {
+			lastEntry = integrity.Witness{Position: object.Entry.GetProvenPosition(), Key: logformat.FormatName(position)}
+			lacksPredecessor = object.Entry.Predecessor.Position == 0
 			break
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -142,4 +143,33 @@ func TestEmptyListingsOfTruncatedLogAreNotItsEnd(t *testing.T) {
 	assert.Error(t, err, "restore")
 	verification, err := (&inspect.Bucket{Source: f.Source}).Verify(ctx, t.TempDir())
 	assert.False(t, err == nil && verification.IsWhole, "verify")
+}
+
+// entryReadCounter counts the GETs of entries.
+type entryReadCounter struct {
+	objectstore.Store
+	readCount atomic.Int64
+}
+
+func (s *entryReadCounter) Get(ctx context.Context, key string) ([]byte, error) {
+	if _, isEntry := logformat.ParseKey(key); isEntry {
+		s.readCount.Add(1)
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestWitnessSearchEndsAtTruncatedPosition(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, command.DefaultSettings())
+	f.appendPuts(segmentSize - 1)
+	positions := []uint64{1, 2, 3, 4, 5, 6, 7}
+	require.NoError(t, f.bucket.Delete(t.Context(), logformat.FormatKey(6), logformat.FormatKey(7)))
+	witness := testassert.RequireOK(f.FindWitness(t.Context(), nil, nil, positions))(t)
+	assert.Equal(t, logformat.FormatName(5), witness.Key, "a missing entry that is not retired ends no search")
+
+	require.NoError(t, f.bucket.Put(t.Context(), logstore.FormatRetirementKey(0), nil))
+	store := &entryReadCounter{Store: f.bucket}
+	f.setStore(store)
+	testassert.RequireOK(f.FindWitness(t.Context(), nil, nil, positions))(t)
+	assert.EqualValues(t, 1, store.readCount.Load())
 }
