@@ -22,7 +22,7 @@ The guess was 0.8 ms at p99 for the shorter interval. It gains none, probably be
 A throwaway build changed its variant every 4 s on all seven members, at the reference load on a 32-core AMD EPYC virtual machine.
 Its store drew a claim's latency from the position modulo 186, so that every window had the same draws. The p99 is thus comparable only within this table.
 
-The host withheld 1.4 cores on average, and in 25 of the 54 windows the mean rose by up to 15 ms whatever the variant. The table has the other 29, which were chosen by their time, after the run.
+The host withheld 1.4 cores on average, and in 24 of the 54 windows the mean rose by up to 15 ms whatever the variant. The table has the other 30, which were chosen by their time, after the run.
 
 | Variant | Write mean, each window | Write p99 |
 |---|---|---|
