@@ -174,7 +174,7 @@ linters:
         logstore-is-below-its-users:
           files: ["**/internal/log/logstore/**", "!$test"]
           list-mode: lax
-          allow: [github.com/nilvane/tailrace/internal/log/logformat]
+          allow: [github.com/nilvane/tailrace/internal/log/logformat, github.com/nilvane/tailrace/internal/log/logstore/mirror]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/log
         integrity-does-no-io:
@@ -237,7 +237,7 @@ linters:
       - { linters: [forbidigo], text: logformat\.DecodeEntry, path: ^internal/log/relay\.go$ }
       - linters: [forbidigo]
         text: use of .(time|context|rand|os|vfs)\.
-        path-except: ^internal/(base/(codec|keyrange|localfs)|log/(integrity/|logformat/|logstore/|pacing/|probing/|retention/|topology/)?[^/]+$|objectstore/(retry|storeclock)/|replica|state|testing/simulation)
+        path-except: ^internal/(base/(codec|keyrange|localfs)|log/(integrity/|logformat/|logstore/|logstore/mirror/|pacing/|probing/|retention/|topology/)?[^/]+$|objectstore/(retry|storeclock)/|replica|state|testing/simulation)
       - linters: [forbidigo]
         path: _test\.go$|^internal/testing/simulation/(mutate|simulate)/
 

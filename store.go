@@ -26,6 +26,8 @@ var ErrStoreNotDurable = objectstore.ErrNotDurable
 type Store struct {
 	// URL has the form s3://BUCKET/PREFIX, az://ACCOUNT/CONTAINER/PREFIX or gs://BUCKET/PREFIX.
 	URL string
+	// LogURLs are one or two empty prefixes in which [Initialize] puts the log, as --log-store does. Members learn them from URL.
+	LogURLs []string
 	// Endpoint is the URL of an S3-compatible server. Empty selects AWS.
 	Endpoint string
 	// Encryption (AES256, aws:kms or aws:kms:dsse) and KMSKeyID are requested with each PUT, unless they are empty.
@@ -35,7 +37,7 @@ type Store struct {
 	// Azure is for an az:// URL, and GCS for a gs:// URL. The four fields above are for an s3:// URL.
 	Azure AzureOptions
 	GCS   GCSOptions
-	// AssumeDurable lets [Initialize] accept MinIO, SeaweedFS or versitygw, as --assume-durable-store does.
+	// AssumeDurable lets [Initialize] accept MinIO, SeaweedFS or versitygw, or a log in one zone, as --assume-durable-store does.
 	// Set it only if their data is mounted with -o sync,dirsync, or if a power loss may lose writes.
 	AssumeDurable bool
 	// InitialFeatureVersion is that of the cluster that [Initialize] creates. Zero selects the newest.
@@ -62,11 +64,15 @@ type GCSOptions struct {
 }
 
 func (s Store) open(ctx context.Context, logger *slog.Logger) (objectstore.Backend, error) {
-	return backends.OpenStore(ctx, s.URL, backends.Options{
+	return backends.OpenStore(ctx, s.URL, s.buildOptions(logger))
+}
+
+func (s Store) buildOptions(logger *slog.Logger) backends.Options {
+	return backends.Options{
 		S3:    backends.S3Options{Endpoint: s.Endpoint, Encryption: s.Encryption, KMSKeyID: s.KMSKeyID, Credentials: s.Credentials, Logger: logger},
 		Azure: backends.AzureOptions{Endpoint: s.Azure.Endpoint, ConnectionString: s.Azure.ConnectionString, Credential: s.Azure.Credential, Logger: logger},
 		GCS:   backends.GCSOptions{Endpoint: s.GCS.Endpoint, TokenSource: s.GCS.TokenSource, Logger: logger},
-	})
+	}
 }
 
 // Initialize creates a cluster with the default settings under an empty prefix, as
@@ -92,7 +98,17 @@ func Initialize(ctx context.Context, store Store) error {
 	if err := cluster.CheckStore(ctx, bucket, cluster.DurabilityPolicy(store.AssumeDurable), slog.Default()); err != nil {
 		return err
 	}
-	if err := cluster.Initialize(ctx, bucket, identity); err != nil {
+	logStores, err := backends.OpenLogStores(ctx, store.LogURLs, store.buildOptions(slog.Default()))
+	if err != nil {
+		return err
+	}
+	for _, logStore := range logStores {
+		defer logStore.CloseConnections()
+	}
+	if err := cluster.CheckLogStores(ctx, bucket, logStores, cluster.DurabilityPolicy(store.AssumeDurable), slog.Default()); err != nil {
+		return err
+	}
+	if err := cluster.InitializeWithLogStores(ctx, bucket, logStores, identity); err != nil {
 		return fmt.Errorf("%s: %w", bucket.Location(), err)
 	}
 	return nil

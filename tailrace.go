@@ -16,6 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/release"
 	"github.com/nilvane/tailrace/internal/member"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/backends"
 )
 
 // Version returns the release, as `tailrace version` and `tailrace status` show it.
@@ -51,9 +52,7 @@ func runMember(ctx context.Context, config Config, onServing func(clientURLs []s
 	memberConfig := config.buildMemberConfig()
 	memberConfig.OnServing = onServing
 	openTarget := func(ctx context.Context, storeURL string) (objectstore.Backend, error) {
-		target := config.Store
-		target.URL = storeURL
-		return target.open(ctx, logger)
+		return backends.OpenLogStore(ctx, storeURL, config.Store.buildOptions(logger))
 	}
 	return member.Run(ctx, memberConfig, store, openTarget, logger)
 }

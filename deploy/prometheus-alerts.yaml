@@ -17,6 +17,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot reach the object store, so its writes and default reads fail."}
+      - alert: TailraceLogNotMirrored
+        expr: max(tailrace_log_stores_degraded{job="tailrace"}) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: New log entries do not go to all log stores. The loss of the remaining one loses writes.}
       - alert: TailraceStoreErrors
         expr: |
           sum(rate(tailrace_store_request_duration_seconds_count{outcome=~"error|throttled"}[5m]))

@@ -33,7 +33,7 @@ expect_no_violation() {
 
 expect_violation() {
 	local model=$1 bug=$2 property=$3
-	run_verifier "$model" -O0 "-D$bug"
+	run_verifier "$model" -O0 "-D$bug" "${@:4}"
 	grep -q "assertion violated $property " output.txt || fail_check "$model with $bug does not violate $property"
 	echo "ok    $model with $bug: violates $property"
 }
@@ -166,3 +166,28 @@ expect_violation calendar BUG_LIMIT_SPANS_TO_RESTORE_DATE atMostOnce
 expect_violation calendar BUG_EVICT_BY_DATE keepsResponse
 expect_violation calendar BUG_COUNT_STALE_TICK keepsResponse
 expect_violation calendar BUG_AGE_FROM_PREVIOUS_TICK keepsResponse
+
+expect_no_violation mirror
+expect_no_violation mirror -DSECOND_BOUNDARY
+expect_no_violation mirror -DREAD
+expect_no_violation mirror -DSURVEY
+expect_violation mirror BUG_DECIDE_AT_HEAD freshRead -DREAD
+expect_violation mirror BUG_CLAIM_BOTH_IN_PARALLEL agreement
+expect_violation mirror BUG_COPY_OVERWRITES agreement
+expect_violation mirror BUG_OVERWRITE_REGISTER agreement
+expect_violation mirror BUG_OVERWRITE_ROUTE durability
+expect_violation mirror BUG_CLAIM_BEFORE_ROUTE durability
+expect_violation mirror BUG_CHOOSE_EMPTIED_SURVIVOR durability
+expect_violation mirror BUG_LOSE_SURVIVOR_BEFORE_CHECKPOINT durability
+expect_violation mirror BUG_PROBE_ONLY_TAIL freshRead -DREAD
+expect_violation mirror BUG_PROBE_ONLY_HEAD freshRead -DREAD
+expect_violation mirror BUG_REGISTER_WITHOUT_MARKER freshRead -DREAD
+expect_violation mirror BUG_MARKER_BEFORE_PROBE freshRead -DREAD
+expect_violation mirror BUG_IGNORE_BUCKET_ID freshRead -DREAD
+expect_violation mirror BUG_TRUST_EMPTIED_SURVIVOR freshRead -DREAD
+expect_violation mirror BUG_DELETE_PINNED_COPY agreement
+expect_violation mirror BUG_LIST_TAIL_WITHOUT_REGISTER noFalseAlarm -DSURVEY
+expect_violation mirror BUG_CHECK_BEFORE_ANSWER agreement
+expect_violation mirror BUG_CHECK_BEFORE_ANSWER freshRead -DREAD
+expect_violation mirror BUG_CONFIRM_ONLY_TAIL agreement
+expect_violation mirror BUG_CONFIRM_ONLY_HEAD agreement

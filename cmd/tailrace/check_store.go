@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nilvane/tailrace/internal/objectstore/backends"
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
 	"github.com/nilvane/tailrace/internal/ops/storecheck"
 )
 
@@ -21,18 +23,24 @@ func newCheckStoreCommand() *cobra.Command {
 			"Run it where the members will run.",
 		Args: cobra.NoArgs,
 	}
-	flags, output := addStoreFlags(command), addOutputFlag(command.Flags())
+	flags, output := addOptionalStoreFlags(command), addOutputFlag(command.Flags())
+	logStoreURL := command.Flags().String("log-store", "", "test a bucket for the log alone, which may be a directory bucket of S3 Express One Zone, at this `URL`")
+	command.MarkFlagsOneRequired("store", "log-store")
 	prices, durability := addRequestPriceFlags(command.Flags()), addDurabilityFlag(command)
 	roundCount := command.Flags().Int("rounds", 300, "`number` of keys for each number of racers; a round costs 11 PUTs and 8 GETs")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *roundCount < minCheckRounds || *roundCount > maxCheckRounds {
 			return fmt.Errorf("--rounds must be from %d to %d, not %d", minCheckRounds, maxCheckRounds, *roundCount)
 		}
-		store, err := flags.openStore(command.Context())
+		openStore, storeURL := backends.OpenStore, flags.url
+		if *logStoreURL != "" { // --store may come from the environment.
+			openStore, storeURL = backends.OpenLogStore, *logStoreURL
+		}
+		store, err := openStore(command.Context(), storeURL, flags.options)
 		if err != nil {
 			return err
 		}
-		report, err := storecheck.Run(command.Context(), store, storecheck.Options{RoundCount: *roundCount, Prices: prices.replacePrices(getListPrices(flags.url)), Durability: *durability, Logger: slog.Default()})
+		report, err := storecheck.Run(command.Context(), store, storecheck.Options{RoundCount: *roundCount, Prices: prices.replacePrices(pricing.GetListPrices(storeURL)), Durability: *durability, Logger: slog.Default()})
 		if err != nil {
 			return err
 		}

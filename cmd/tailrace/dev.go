@@ -32,6 +32,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.Directory, "data-dir", "tailrace-data", "`directory` for the store, the members and their logs")
 	flags.IntVar(&options.ClientPort, "client-port", 2379, "client `port` of member 0; member i listens on this port + i")
 	flags.IntVar(&options.StorePort, "store-port", 0, "`port` of the store (default: a free one)")
+	flags.IntVar(&options.LogStoreCount, "log-stores", 0, "`number` of directory buckets for the log of a new cluster: 2 mirrors it, and 0 keeps it with the other objects")
 	settings := addSettingsFlags(flags, true)
 	settings.values.RecoveryWindow, flags.Lookup("recovery-window").DefValue = devcluster.RecoveryWindow, devcluster.RecoveryWindow.String()
 

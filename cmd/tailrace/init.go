@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore/backends"
 )
 
 func newInitCommand() *cobra.Command {
@@ -16,7 +17,7 @@ func newInitCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	flags, durability := addStoreFlags(command), addDurabilityFlag(command)
-	segmentSize := addSegmentSizeFlag(command)
+	segmentSize, logStoreURLs := addSegmentSizeFlag(command), addLogStoreFlag(command)
 	settings := addSettingsFlags(command.Flags(), true)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
@@ -31,10 +32,17 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		logStores, err := backends.OpenLogStores(ctx, *logStoreURLs, flags.options)
+		if err != nil {
+			return err
+		}
+		if err := cluster.CheckLogStores(ctx, store, logStores, *durability, slog.Default()); err != nil {
+			return err
+		}
 		if err := cluster.CheckStore(ctx, store, *durability, slog.Default()); err != nil {
 			return err
 		}
-		if err := cluster.Initialize(ctx, store, identity); err != nil {
+		if err := cluster.InitializeWithLogStores(ctx, store, logStores, identity); err != nil {
 			return fmt.Errorf("%s: %w", store.Location(), err)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Initialised cluster %x at %s\n", identity.ClusterID, store.Location())

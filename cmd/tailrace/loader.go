@@ -13,6 +13,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/backends"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -25,6 +26,7 @@ type loader struct {
 	settings      *settingsFlags
 	durability    *cluster.DurabilityPolicy
 	segmentSize   *uint64
+	logStoreURLs  *[]string
 	workDirectory *string
 	// keepsFeatureVersion refuses one below that of the source, whose contents may depend on it.
 	keepsFeatureVersion bool
@@ -39,6 +41,7 @@ func addLoadFlags(command *cobra.Command, showsDefaultSettings bool) *loader {
 		command: command, store: addStoreFlags(command), settings: addSettingsFlags(command.Flags(), showsDefaultSettings),
 		durability:    addDurabilityFlag(command),
 		segmentSize:   addSegmentSizeFlag(command),
+		logStoreURLs:  addLogStoreFlag(command),
 		workDirectory: addWorkDirectoryFlag(command),
 	}
 	command.Flags().Int64Var(&l.options.StartRevision, "start-revision", 0, "first `revision`, which must be above all that clients have seen; import needs --ignore-later-writes (default: by the clock)")
@@ -71,6 +74,17 @@ func (l *loader) run(load func(ctx context.Context) error) (err error) {
 		return fmt.Errorf("%s: %w", l.location, err)
 	}
 	if err := cluster.CheckStore(ctx, store, *l.durability, slog.Default()); err != nil {
+		return err
+	}
+	if l.options.LogStores, err = backends.OpenLogStores(ctx, *l.logStoreURLs, l.store.options); err != nil {
+		return err
+	}
+	for _, logStore := range l.options.LogStores {
+		if err := cluster.CheckVacant(ctx, logStore); err != nil {
+			return fmt.Errorf("log store %s: %w", logStore.Location(), err)
+		}
+	}
+	if err := cluster.CheckLogStores(ctx, store, l.options.LogStores, *l.durability, slog.Default()); err != nil {
 		return err
 	}
 	if l.options.Directory, err = os.MkdirTemp(*l.workDirectory, "tailrace-load-"); err != nil {

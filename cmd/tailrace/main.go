@@ -19,7 +19,7 @@ func newRootCommand() *cobra.Command {
 	commandline.ConfigureRoot(root)
 	root.AddCommand(
 		newDevCommand(), newInitCommand(), newServeCommand(), proxy.NewCommand(),
-		newTopCommand(), newLocksCommand(), newWatchersCommand(), newRotateKeysCommand(), newSettingsCommand(), newCheckStoreCommand(), newExportCommand(),
+		newTopCommand(), newLocksCommand(), newWatchersCommand(), newRotateKeysCommand(), newLogStoresCommand(), newSettingsCommand(), newCheckStoreCommand(), newExportCommand(),
 		newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
 	root.AddCommand(limitStoreRetries(

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nilvane/tailrace/internal/objectstore/backends"
 	"github.com/nilvane/tailrace/internal/ops/move"
 )
 
@@ -20,6 +21,7 @@ func newMoveCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	target, durability := addStoreFlags(command), addDurabilityFlag(command)
+	logStoreURLs := addLogStoreFlag(command)
 	var source storeFlags
 	source.addSourceFlags(command.Flags())
 	command.Flags().Lookup("from").Usage = "the cluster's present bucket and prefix, as a `URL` like that of --store (required)"
@@ -28,12 +30,15 @@ func newMoveCommand() *cobra.Command {
 	isConfirmed := command.Flags().Bool("yes", false, "move the cluster, which cannot be undone")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		ctx, output := command.Context(), command.OutOrStdout()
-		config := move.Config{Durability: *durability, Logger: slog.Default()}
+		config := move.Config{Durability: *durability, Logger: slog.Default(), OpenSourceLog: source.newLogOpener(), OpenTargetLog: target.newLogOpener()}
 		source.inheritEndpoints(command.Flags(), target.options)
 		if config.Source, err = source.openStore(ctx); err != nil {
 			return fmt.Errorf("--from: %w", err)
 		}
 		if config.Target, err = target.openStore(ctx); err != nil {
+			return err
+		}
+		if config.LogStores, err = backends.OpenLogStores(ctx, *logStoreURLs, target.options); err != nil {
 			return err
 		}
 		plan, err := move.NewPlan(ctx, config)

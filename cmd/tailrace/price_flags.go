@@ -5,11 +5,10 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/pflag"
 
-	"github.com/nilvane/tailrace/internal/ops/inspect"
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
 )
 
 // priceValue is a flag with a finite, non-negative number of dollars.
@@ -31,31 +30,25 @@ func (v *priceValue) Set(text string) error {
 type priceFlags struct {
 	flags *pflag.FlagSet
 	// selectors holds, by the name of a flag, the function that returns its field.
-	selectors map[string]func(*inspect.Prices) *float64
+	selectors map[string]func(*pricing.Prices) *float64
 }
 
 func addRequestPriceFlags(flags *pflag.FlagSet) priceFlags {
-	f := priceFlags{flags, map[string]func(*inspect.Prices) *float64{}}
-	f.addFlag("put-price", "1,000 PUT or LIST requests", func(prices *inspect.Prices) *float64 { return &prices.Put })
-	f.addFlag("get-price", "1,000 GET requests", func(prices *inspect.Prices) *float64 { return &prices.Get })
+	f := priceFlags{flags, map[string]func(*pricing.Prices) *float64{}}
+	f.addFlag("put-price", "1,000 PUT or LIST requests", func(prices *pricing.Prices) *float64 { return &prices.Put })
+	f.addFlag("get-price", "1,000 GET requests", func(prices *pricing.Prices) *float64 { return &prices.Get })
 	return f
 }
 
-func (f priceFlags) addFlag(name, unit string, selectField func(*inspect.Prices) *float64) {
+func (f priceFlags) addFlag(name, unit string, selectField func(*pricing.Prices) *float64) {
 	f.selectors[name] = selectField
-	getDefault := func(scheme string) float64 { return *selectField(new(inspect.GetListPrices(scheme))) }
+	getDefault := func(scheme string) float64 { return *selectField(new(pricing.GetListPrices(scheme))) }
 	f.flags.Var(new(priceValue), name, fmt.Sprintf("`dollars` for %s (default: %v on S3, %v on Azure, %v on GCS)",
 		unit, getDefault("s3"), getDefault("az"), getDefault("gs")))
 }
 
-// getListPrices takes the URL of a store that has been opened.
-func getListPrices(storeURL string) inspect.Prices {
-	scheme, _, _ := strings.Cut(storeURL, ":")
-	return inspect.GetListPrices(scheme)
-}
-
 // replacePrices returns prices with those of the given flags.
-func (f priceFlags) replacePrices(prices inspect.Prices) inspect.Prices {
+func (f priceFlags) replacePrices(prices pricing.Prices) pricing.Prices {
 	for name, selectField := range f.selectors {
 		if flag := f.flags.Lookup(name); flag.Changed {
 			*selectField(&prices) = float64(*flag.Value.(*priceValue))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 )
 
@@ -19,8 +20,8 @@ func newStatusCommand() *cobra.Command {
 	}
 	access, output := addOperatorFlags(command, operatorUserUsage), addOutputFlag(command.Flags())
 	prices := addRequestPriceFlags(command.Flags())
-	prices.addFlag("storage-price", "storing 1 GiB for a month", func(prices *inspect.Prices) *float64 { return &prices.Storage })
-	prices.addFlag("transfer-price", "sending 1 GiB to another zone, for both ends together", func(prices *inspect.Prices) *float64 { return &prices.Transfer })
+	prices.addFlag("storage-price", "storing 1 GiB for a month", func(prices *pricing.Prices) *float64 { return &prices.Storage })
+	prices.addFlag("transfer-price", "sending 1 GiB to another zone, for both ends together", func(prices *pricing.Prices) *float64 { return &prices.Transfer })
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		status, err := readStatus(command.Context(), access)
 		if err != nil {
@@ -44,7 +45,7 @@ func readStatus(ctx context.Context, access operatorFlags) (inspect.Status, erro
 	if err != nil {
 		return inspect.Status{}, err
 	}
-	return bucket.ReadStatus(ctx, getListPrices(access.store.url))
+	return bucket.ReadStatus(ctx, pricing.GetListPrices(access.store.url))
 }
 
 func requestStatus(ctx context.Context, access operatorFlags) (inspect.Status, error) {

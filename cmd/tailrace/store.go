@@ -57,6 +57,7 @@ func newStoreCommand() *cobra.Command {
 type storeBehaviourFlags struct {
 	faults          devstore.Faults
 	latency         string
+	logLatency      string
 	unknownOutcomes []string
 	disableSync     bool
 }
@@ -64,6 +65,7 @@ type storeBehaviourFlags struct {
 func addStoreBehaviourFlags(flags *pflag.FlagSet, defaultLatency string, defaultUnknownRate float64) *storeBehaviourFlags {
 	b := &storeBehaviourFlags{}
 	flags.StringVar(&b.latency, "latency", defaultLatency, "`distribution` of request latency: none, fixed:30ms, uniform:20ms-80ms or lognormal:p50=70ms,p99=140ms")
+	flags.StringVar(&b.logLatency, "log-latency", "fixed:5ms", "`distribution` of request latency in the directory buckets of dev --log-stores")
 	flags.StringVar((*string)(&b.faults.Placement), "latency-placement", string(devstore.PlacementSplit), "`placement` of the latency relative to the commit: before, after or split")
 	flags.StringVar((*string)(&b.faults.Preset), "preset", "", fmt.Sprintf("`name` of a real store's behaviour, which replaces the latency and its placement: one of %v", latency.Presets))
 	flags.Float64Var(&b.faults.UnknownRate, "unknown-rate", defaultUnknownRate, "`probability` that a PUT or DELETE has an unknown outcome")
@@ -82,6 +84,14 @@ func (b *storeBehaviourFlags) buildFaults() (faults devstore.Faults, err error) 
 	}
 	for _, outcome := range b.unknownOutcomes {
 		faults.UnknownOutcomes = append(faults.UnknownOutcomes, devstore.UnknownOutcome(outcome))
+	}
+	logFaults := faults
+	if logFaults.Latency, err = latency.Parse(b.logLatency); err != nil {
+		return devstore.Faults{}, err
+	}
+	logFaults.Preset, faults.Buckets = "", map[string]*devstore.Faults{}
+	for _, bucket := range devcluster.LogBuckets {
+		faults.Buckets[bucket] = &logFaults
 	}
 	return faults, faults.Validate()
 }

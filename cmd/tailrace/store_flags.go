@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logstore/logbuckets"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/backends"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
@@ -58,11 +60,16 @@ func (f *storeFlags) inheritEndpoints(flags *pflag.FlagSet, target backends.Opti
 
 func addDurabilityFlag(command *cobra.Command) *cluster.DurabilityPolicy {
 	return (*cluster.DurabilityPolicy)(command.Flags().Bool("assume-durable-store", false,
-		"accept MinIO, SeaweedFS or versitygw, which lose acknowledged writes in a power loss unless their data is mounted with -o sync,dirsync"))
+		"accept MinIO, SeaweedFS or versitygw, which lose acknowledged writes in a power loss unless their data is mounted with -o sync,dirsync, or a log in one zone"))
 }
 
 func (f *storeFlags) openStore(ctx context.Context) (objectstore.Backend, error) {
 	return backends.OpenStore(ctx, f.url, f.options)
+}
+
+// newLogOpener returns an opener whose clients last as long as the process.
+func (f *storeFlags) newLogOpener() mirror.Opener {
+	return (&logbuckets.Pool{Open: f.openLogStore}).OpenBucket
 }
 
 func (f *storeFlags) openSource(ctx context.Context) (*replay.Source, error) {
@@ -70,7 +77,7 @@ func (f *storeFlags) openSource(ctx context.Context) (*replay.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, err := replay.OpenSource(ctx, store, store, slog.Default())
+	source, err := replay.OpenSource(ctx, store, store, mirror.Options{OpenBucket: f.newLogOpener()}, slog.Default())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", store.Location(), err)
 	}

@@ -26,6 +26,8 @@ const (
 	maxSegmentSize = 1 << 20
 
 	formatVersion = 1
+	// layoutFormatVersion is for a separate log, which an older release would look for in the cluster's own prefix.
+	layoutFormatVersion = 2
 )
 
 var (
@@ -44,7 +46,7 @@ var (
 	errUnknownVersion = errors.New("unknown format version (upgrade tailrace)")
 )
 
-// Identity is what all members of a cluster must agree on. Only PeerCA ever changes.
+// Identity is what all members of a cluster must agree on. Only PeerCA and the URLs and Generation of Log ever change.
 type Identity struct {
 	// ClusterID is random and never 0.
 	ClusterID uint64 `json:"cluster_id,string"`
@@ -59,6 +61,8 @@ type Identity struct {
 	IsSeeded bool `json:"seeded,omitempty"`
 	// Origin is set in the target of a move. Releases up to 0.3 ignore and omit it.
 	Origin Origin `json:"moved_from,omitzero"`
+	// Log is the zero value unless the log has buckets of its own.
+	Log LogLayout `json:"log,omitzero"`
 }
 
 // GetFirstPosition returns the lowest position that can have an entry, or the seed's own.
@@ -75,6 +79,8 @@ type identityObject struct {
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// IsAwaited accompanies IsIncomplete.
 	IsAwaited StartPolicy `json:"awaited,omitempty"`
+	// LogOwnerURL is set in a LogMarker.
+	LogOwnerURL string `json:"log_of,omitempty"`
 	Identity
 }
 
@@ -99,7 +105,7 @@ func (i Identity) validate() error {
 		return err
 	}
 	_, err := i.PeerCA.parse()
-	return err
+	return cmp.Or(err, i.Log.validate())
 }
 
 // Initialize writes identity to an empty prefix. Of several concurrent calls
@@ -123,7 +129,9 @@ func (o identityObject) encode() ([]byte, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	o.FormatVersion = formatVersion
+	if o.FormatVersion = formatVersion; o.Log.IsSeparate() {
+		o.FormatVersion = layoutFormatVersion
+	}
 	return json.MarshalIndent(o, "", "  ")
 }
 
@@ -155,7 +163,7 @@ func CheckVacant(ctx context.Context, store objectstore.Backend) error {
 	}
 	switch body, err := retry.GetBounded(ctx, store, IdentityKey); {
 	case err == nil:
-		if _, err := decodeIdentity(body); errors.Is(err, errIncomplete) {
+		if _, err := decodeIdentity(body); errors.Is(err, errIncomplete) || errors.Is(err, errIsLogStore) {
 			return err
 		}
 		return ErrAlreadyInitialized
@@ -217,11 +225,17 @@ func decodeIdentity(body []byte) (Identity, error) {
 	var object identityObject
 	err := json.Unmarshal(body, &object)
 	// Unmarshal skips a field of another type, so the version is known even then.
-	if object.FormatVersion != formatVersion && (err == nil || object.FormatVersion != 0) {
-		return Identity{}, fmt.Errorf("%w: found %d, expected %d", errUnknownVersion, object.FormatVersion, formatVersion)
+	if object.FormatVersion != formatVersion && object.FormatVersion != layoutFormatVersion && (err == nil || object.FormatVersion != 0) {
+		return Identity{}, fmt.Errorf("%w: found %d, expected %d or %d", errUnknownVersion, object.FormatVersion, formatVersion, layoutFormatVersion)
 	}
 	if err != nil {
 		return Identity{}, err
+	}
+	if object.LogOwnerURL != "" {
+		return Identity{}, fmt.Errorf("%w, whose --store is %q", errIsLogStore, object.LogOwnerURL)
+	}
+	if object.Log.IsSeparate() != (object.FormatVersion == layoutFormatVersion) {
+		return Identity{}, fmt.Errorf("%w: version %d has a log layout, and no other has", errUnknownVersion, layoutFormatVersion)
 	}
 	if object.IsIncomplete {
 		return Identity{}, object.IsAwaited.getError()

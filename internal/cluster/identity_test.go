@@ -88,10 +88,10 @@ func TestLoadRefusesInvalidObject(t *testing.T) {
 	valid, err := store.Get(t.Context(), cluster.IdentityKey)
 	require.NoError(t, err)
 	for expected, body := range map[string][]byte{
-		"found 2, expected 1": []byte(`{"format_version": 2, "cluster_id": []}`),
-		"unexpected end":      valid[:len(valid)/2],
-		"segment size 0":      bytes.Replace(valid, []byte(": 1024"), []byte(": 0"), 1),
-		"peer CA":             bytes.Replace(valid, []byte("BEGIN PRIVATE"), nil, 1),
+		"found 3, expected 1 or 2": []byte(`{"format_version":3, "cluster_id": []}`),
+		"unexpected end":           valid[:len(valid)/2],
+		"segment size 0":           bytes.Replace(valid, []byte(": 1024"), []byte(": 0"), 1),
+		"peer CA":                  bytes.Replace(valid, []byte("BEGIN PRIVATE"), nil, 1),
 	} {
 		require.NoError(t, store.Put(t.Context(), cluster.IdentityKey, body))
 		_, err := cluster.Load(t.Context(), store)

@@ -14,7 +14,7 @@ import (
 var ErrNestedPrefix = errors.New("store prefix is inside a directory of another cluster (choose another prefix)")
 
 // clusterDirectories are the directories in which members list and delete objects.
-var clusterDirectories = []string{"checkpoints", "log", "members", "pins", "proofs", "retired", "selftest", "stops"}
+var clusterDirectories = []string{"checkpoints", "log", "members", "pins", "proofs", "reports", "retired", "routes", "selftest", "stops", "survivors"}
 
 // checkNotNested returns ErrNestedPrefix if store is below one of the clusterDirectories of a cluster that it can read.
 func checkNotNested(ctx context.Context, store objectstore.Backend) error {

@@ -11,7 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 )
 
-// OverwritePolicy says what ReplacePeerCA does on a store without conditional overwrites.
+// OverwritePolicy says what a change of the identity does on a store without conditional overwrites.
 type OverwritePolicy bool
 
 const (
@@ -29,6 +29,11 @@ func ReplacePeerCA(ctx context.Context, store objectstore.Backend, clusterID uin
 	if err != nil {
 		return err
 	}
+	return updateIdentity(ctx, store, clusterID, policy, func(identity *Identity) { identity.PeerCA = authority })
+}
+
+// updateIdentity may call update several times, each on the stored identity.
+func updateIdentity(ctx context.Context, store objectstore.Backend, clusterID uint64, policy OverwritePolicy, update func(*Identity)) error {
 	if policy == RequireCondition {
 		if err := selftest.CheckReplace(ctx, store); err != nil {
 			return err
@@ -40,7 +45,7 @@ func ReplacePeerCA(ctx context.Context, store objectstore.Backend, clusterID uin
 		if err != nil {
 			return err
 		}
-		newBody, err := replaceAuthority(oldBody, clusterID, authority)
+		newBody, err := encodeUpdate(oldBody, clusterID, update)
 		if err != nil {
 			return retry.MarkPermanent(err)
 		}
@@ -62,7 +67,7 @@ func ReplacePeerCA(ctx context.Context, store objectstore.Backend, clusterID uin
 	})
 }
 
-func replaceAuthority(body []byte, clusterID uint64, authority Authority) ([]byte, error) {
+func encodeUpdate(body []byte, clusterID uint64, update func(*Identity)) ([]byte, error) {
 	identity, err := decodeIdentity(body)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", IdentityKey, err)
@@ -70,6 +75,6 @@ func replaceAuthority(body []byte, clusterID uint64, authority Authority) ([]byt
 	if identity.ClusterID != clusterID {
 		return nil, fmt.Errorf("%s names cluster %x, expected %x", IdentityKey, identity.ClusterID, clusterID)
 	}
-	identity.PeerCA = authority
+	update(&identity)
 	return identityObject{Identity: identity}.encode()
 }

@@ -51,9 +51,6 @@ func InspectBucket(ctx context.Context, store objectstore.Backend, policy Durabi
 			findings.CheckErrors = append(findings.CheckErrors, err)
 		}
 	}
-	if !store.Capabilities().HasOrderedListing {
-		findings.Problems = append(findings.Problems, fmt.Errorf("%w: it does not list keys in order", objectstore.ErrUnsupportedBucket))
-	}
 	runCheck(objectstore.ErrUnsafeLifecycle, store.CheckLifecycle)
 	runCheck(objectstore.ErrUnsupportedBucket, func(ctx context.Context) error {
 		advice, err := store.CheckSettings(ctx)
@@ -65,6 +62,14 @@ func InspectBucket(ctx context.Context, store objectstore.Backend, policy Durabi
 
 // CheckStore returns nil if store passes the self-test and InspectBucket finds no problem. It precedes the creation of a cluster.
 func CheckStore(ctx context.Context, store objectstore.Backend, policy DurabilityPolicy, logger *slog.Logger) error {
+	if !store.Capabilities().HasOrderedListing {
+		return fmt.Errorf("%w: it does not list keys in order", objectstore.ErrUnsupportedBucket)
+	}
+	return CheckLogStore(ctx, store, policy, logger)
+}
+
+// CheckLogStore is CheckStore for a store that holds only the log. The caller decides whether a zonal one suffices.
+func CheckLogStore(ctx context.Context, store objectstore.Backend, policy DurabilityPolicy, logger *slog.Logger) error {
 	if err := selftest.RunOnBackend(ctx, store); err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func (p *protocol) updatePlan() {
 		Members: p.budget.snapshot.Members[:0], KnownCount: p.budget.peerCount + 1, ForeignCount: p.contention.countForeignClaimants(p.now),
 		GroupCount: p.schedule.CountGroups(), ForeignGroupCount: p.contention.countForeignGroups(p.now),
 		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
-		PositionRate:       p.growth.entriesPerSecond * max(p.budget.plan.Slowdown, 1),
+		IsMirrored: p.isMirrored, PositionRate: p.growth.entriesPerSecond * max(p.budget.plan.Slowdown, 1),
 		HasForeignSchedule: p.schedule.HasFollowers(), IsRacingObstructed: p.health.losses.IsObstructed(),
 		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay, IsSaturated: p.flow.shared.IsSaturated(), QueueDelay: p.flow.shared.GetDelay(),
 	}

@@ -24,7 +24,7 @@ type Pins interface {
 	// It does not block.
 	Release(segment uint64)
 	// ConfirmRetirement reports whether objects of a pinned segment may have been removed: it has its
-	// retirement record, and the log has passed its end. It retries until ctx ends.
+	// retirement record and the log has passed its end, or its log stores are dispensable. It retries until ctx ends.
 	ConfirmRetirement(ctx context.Context, segment, segmentSize uint64) (bool, error)
 }
 

@@ -117,7 +117,7 @@ type pinHolder struct {
 func (l *Log) holdPin(ctx context.Context, segment uint64, renewal scheduler.Signal) error {
 	defer l.config.Pins.Release(segment)
 	for {
-		dateJumpCount := l.config.Clock.CountDateJumps()
+		dateJumpCount := l.countDateJumps()
 		isValid, err := l.config.Pins.Acquire(ctx, segment)
 		if err == nil {
 			l.enqueueInput(func(p *protocol) { p.checker.HandlePinResult(segment, isValid, dateJumpCount) })

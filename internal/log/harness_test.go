@@ -41,6 +41,8 @@ type testCluster struct {
 	adjustConfig func(*Config)
 	// wrapStore, if set, decorates the object store below each member's logstore.Store.
 	wrapStore func(Config, objectstore.Store) objectstore.Store
+	// openLogStore, if set, replaces logstore.New.
+	openLogStore func(context.Context, retry.Store, cluster.Identity) *logstore.Store
 	// namesPredecessors selects the entry format of the members that start next.
 	namesPredecessors bool
 	// confirmsAtOrigin makes those members behave as from feature version 5.
@@ -128,9 +130,12 @@ func encodeIdentity(clusterID uint64) []byte {
 	return fmt.Appendf(nil, `{"cluster_id":"%d"}`, clusterID)
 }
 
+func newRetryStore(config Config, store objectstore.Store) retry.Store {
+	return retry.Store{Scheduler: config.Scheduler, Store: store, Clock: config.Clock, Logger: config.Logger, Timeout: checkTimeout}
+}
+
 func newLogStore(config Config, store objectstore.Store) *logstore.Store {
-	bucket := retry.Store{Scheduler: config.Scheduler, Store: store, Clock: config.Clock, Logger: config.Logger, Timeout: checkTimeout}
-	return logstore.New(bucket, cluster.Identity{ClusterID: config.ClusterID, SegmentSize: config.SegmentSize})
+	return logstore.New(newRetryStore(config, store), cluster.Identity{ClusterID: config.ClusterID, SegmentSize: config.SegmentSize})
 }
 
 // retireSegments retires the first count segments, and removes none of their objects.
@@ -174,7 +179,9 @@ func (c *testCluster) startMembers(ctx context.Context, count int) {
 		if c.wrapStore != nil {
 			store = c.wrapStore(config, store)
 		}
-		config.Store = newLogStore(config, store)
+		if config.Store = newLogStore(config, store); c.openLogStore != nil {
+			config.Store = c.openLogStore(ctx, newRetryStore(config, store), cluster.Identity{ClusterID: config.ClusterID, SegmentSize: config.SegmentSize})
+		}
 		member.Log = New(config)
 		if c.namesPredecessors {
 			member.EnablePredecessors()

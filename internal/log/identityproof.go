@@ -86,7 +86,9 @@ func (l *Log) runIdentityCheck(ctx context.Context, check integrity.IdentityChec
 	latency := l.config.Scheduler.Now() - sentAt
 	l.enqueueInput(func(p *protocol) {
 		// Under a load without reads, few other GETs measure the store.
-		p.health.getLatency.observe(latency)
+		if !l.store.IsSeparate() {
+			p.health.getLatency.observe(latency)
+		}
 		if p.handleIdentityProof(identityProof(check)) {
 			p.group.broadcast(identityProof(check))
 		}

@@ -167,11 +167,13 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 			storeTime:         max(l.config.Clock.EstimateTime().UnixMilli(), 0),
 			isConsumerFull:    l.deliveries.isFull(l.config.Tuning.BufferBytes),
 			namesPredecessors: l.namesPredecessors.Load(),
+			boundary:          l.store.GetBoundary(),
+			isMirrored:        l.store.IsMirrored(),
 		}
 		if l.config.GetLogTime != nil {
 			p.consumerTime = l.config.GetLogTime(p.storeTime)
 		}
-		p.checker.BeginStep(l.config.Clock.CountDateJumps())
+		p.checker.BeginStep(l.countDateJumps())
 		for _, input := range inputs {
 			input(p)
 		}
@@ -186,6 +188,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 			return p.failure
 		}
 		l.cancelObsoleteTransfers(p)
+		l.store.Advance(p.committed)
 		l.mutex.Lock()
 		l.status = p.getStatus()
 		l.mutex.Unlock()
@@ -197,6 +200,10 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 			return err
 		}
 	}
+}
+
+func (l *Log) countDateJumps() uint64 {
+	return l.config.Clock.CountDateJumps() + l.store.CountDateJumps()
 }
 
 func (l *Log) runDeliveries(ctx context.Context) error {

@@ -132,7 +132,7 @@ func (p *protocol) step() effects {
 	waiting := p.intake.pollDemand(p.computeIntakeLimits(), p.now)
 	requestedEpoch := waiting.requestedEpoch
 	p.writes.trackWrites(waiting.hasUrgentRecords || waiting.hasBulkRecords)
-	if hasDemand := p.hasSendableRecords(waiting) || p.needsWriteProbe() || p.tree.hasSubmissions(); p.tree.isFollower() {
+	if hasDemand := p.hasSendableRecords(waiting) || p.needsWriteProbe() || p.frontier < p.boundary || p.tree.hasSubmissions(); p.tree.isFollower() {
 		p.tree.submitBatches(hasDemand)
 	} else {
 		p.openPosition(hasDemand || p.barriers.needsPosition(requestedEpoch), requestedEpoch)

@@ -45,6 +45,10 @@ type environment struct {
 	isConsumerFull bool
 	// namesPredecessors selects entry format 2 for this member's claims.
 	namesPredecessors bool
+	// boundary is from logstore.Store.GetBoundary. An idle member writes empty entries up to it.
+	boundary uint64
+	// isMirrored is from logstore.Store.IsMirrored.
+	isMirrored bool
 }
 
 // stepContext is the input and output of one step, which the protocol and its parts share.

@@ -23,7 +23,7 @@ const (
 
 func (m *member) newArchive(g *generation) *archive.Archive {
 	return archive.New(archive.Config{
-		Store: m.store, Machine: g.State(), Directory: filepath.Join(m.config.DataDirectory, datadir.InspectionName),
+		Store: m.store, OpenLogBucket: m.logBuckets.OpenBucket, Machine: g.State(), Directory: filepath.Join(m.config.DataDirectory, datadir.InspectionName),
 		CheckReplay:      func(byteCount int64) error { return m.checkReplayResources(g, byteCount) },
 		IsStoreReachable: g.IsStoreReachable,
 		IsBusy:           func() bool { return time.Duration(g.lag.applyLag.Load()) > maxArchiveApplyLag },

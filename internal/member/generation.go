@@ -70,7 +70,7 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 	g.lag.changed = make(chan struct{}, 1)
 	g.Replica, err = replica.Open(ctx, replica.Config{
 		Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, FS: vfs.Default, Directory: m.config.DataDirectory, Logger: m.logger,
-		Identity: m.identity, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry, IsOnOtherPrefix: g.isOnOtherPrefix,
+		Identity: m.identity, OpenLogBucket: m.logBuckets.OpenBucket, MemberID: m.id, Zone: m.config.Zone, Registry: m.registry, IsOnOtherPrefix: g.isOnOtherPrefix,
 		Transport: m.peers.transport, Tuning: m.config.Tuning,
 		Checkpoints: m.config.Checkpoints, LogRetention: m.config.LogRetention, LeasePeriods: m.config.LeasePeriods,
 		CacheSize: m.memory.CacheBytes, ApplyMemoryBytes: m.memory.ApplyBytes, MaxLeaseCount: m.getMaxLeaseCount(),

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -28,6 +29,9 @@ func RunLogOnly(ctx context.Context, config Config, store objectstore.Backend, l
 		return err
 	}
 	m.followLog = func(ctx context.Context) error {
+		if m.identity.Log.IsSeparate() {
+			return errors.New("a log-only member does not support log stores")
+		}
 		logStore := logstore.New(retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: store, Logger: logger, Timeout: logOnlyRequestTimeout}, m.identity)
 		pins := retention.NewPins(retention.PinsConfig{Scheduler: scheduler.System{}, Store: logStore.GuardMutations(store), Clock: store, Logger: logger, LogStore: logStore})
 		// A new cluster has no manifest, and so position 0.

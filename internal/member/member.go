@@ -22,6 +22,7 @@ import (
 	"github.com/nilvane/tailrace/internal/api"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logstore/logbuckets"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
@@ -48,7 +49,8 @@ type member struct {
 	registry *registry.Registry
 	peers    peerLinks
 	// openStore is nil in a member that stops at a seal.
-	openStore StoreOpener
+	openStore  StoreOpener
+	logBuckets logbuckets.Pool
 	// targetTest must pass before the log runs.
 	targetTest targetTest
 	// urgency is active from a seal until the member serves again.
@@ -71,7 +73,8 @@ func Run(ctx context.Context, config Config, store objectstore.Backend, openStor
 		return err
 	}
 	m := &member{config: config, logger: logger, store: store, openStore: openStore}
-	m.followLog = m.runGenerations
+	m.followLog, m.logBuckets.Open = m.runGenerations, logbuckets.OpenFunc(openStore)
+	defer m.logBuckets.CloseConnections()
 	if err := m.divideResources(); err != nil {
 		return err
 	}
@@ -143,6 +146,9 @@ func deriveName(clientURL string) (string, error) {
 func (m *member) waitForStore(ctx context.Context) (move cluster.Move, err error) {
 	for isAwaitingCutOver := false; ; {
 		if m.identity, err = cluster.Load(ctx, m.store); err == nil {
+			err = m.identity.Log.CheckStoreURL(m.store.Location())
+		}
+		if err == nil {
 			if move, err = m.findSealedMove(ctx); move.ID != 0 {
 				return move, err
 			}

@@ -36,6 +36,8 @@ var generationStatistics = []statistic[*generation]{
 	{"log_queue_delay_seconds", "How long bulk data waits on the links that limit this member. They count as congested from 0.04.", func(g *generation) float64 { return g.Log().Status().QueueDelay.Seconds() }},
 	{"log_window_bytes", "Bound on the size of this member's commands that are sent and not committed.", func(g *generation) float64 { return float64(g.Log().Status().WindowBytes) }},
 	{"log_cancelled_transfers_total", "PUTs and GETs of decided positions that were cancelled on congested links.", func(g *generation) float64 { return float64(g.Log().Status().CancelledTransferCount) }},
+	{"log_stores", "Log stores that take this member's next entry, or 0 if the log is in --store.", func(g *generation) float64 { return float64(g.GetMirrorStatus().CopyCount) }},
+	{"log_stores_degraded", "1 while new entries do not go to all of the configured log stores.", func(g *generation) float64 { return convertBool(!g.GetMirrorStatus().IsComplete()) }},
 	{"live_members", "Members with a recent record in the bucket.", func(g *generation) float64 { return float64(len(g.registry.GetLiveMembers())) }},
 	{"store_reachable", "1 if the object store has recently confirmed an entry or the tail, and writes commit.", func(g *generation) float64 { return convertBool(g.IsStoreReachable()) }},
 	{"store_puts_failing", "1 while the object store fails this member's own log writes, which may still commit through peers.", func(g *generation) float64 { return convertBool(g.Log().Status().IsPutFailing) }},
@@ -94,8 +96,12 @@ func (m *member) getStatistics() map[string]float64 {
 	}
 	m.visitStatistics(func(name, _ string, value float64) { values[name] = value })
 	requests := m.store.CountRequests()
-	rates := m.requestRates.addSample(time.Now(), billedCounts{requests.PutCount, requests.GetCount, m.peers.getStats().CrossZoneByteCount})
+	logPutCount, logGetCount, logCost := m.countLogRequests()
+	rates := m.requestRates.addSample(time.Now(), billedCounts{requests.PutCount, requests.GetCount, m.peers.getStats().CrossZoneByteCount, logPutCount, logGetCount, logCost})
 	values[registry.PutRateStatistic], values[registry.GetRateStatistic], values[registry.CrossZoneRateStatistic] = rates[0], rates[1], rates[2]
+	if logGetCount > 0 {
+		values[registry.LogPutRateStatistic], values[registry.LogGetRateStatistic], values[registry.LogCostRateStatistic] = rates[3], rates[4], rates[5]/nanodollarsPerDollar
+	}
 	return values
 }
 
@@ -106,6 +112,7 @@ type collector struct{ member *member }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	c.member.collectLogRequests(metrics)
 	c.member.visitStatistics(func(name, help string, value float64) {
 		valueType := prometheus.GaugeValue
 		if strings.HasSuffix(name, "_total") {

@@ -14,6 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
@@ -27,7 +28,7 @@ const (
 	followHoldTimeout = 10 * time.Second
 )
 
-// StoreOpener opens the target of a move with the member's own endpoints and credentials.
+// StoreOpener opens a log store or the target of a move, with the member's own endpoints and credentials.
 type StoreOpener func(ctx context.Context, storeURL string) (objectstore.Backend, error)
 
 // runAcrossMoves runs the member on m.store, and on the target of each seal that it finds. move is the zero value unless m.store is sealed.
@@ -58,8 +59,16 @@ func (m *member) runAcrossMoves(ctx context.Context, move cluster.Move, port *pe
 	}
 }
 
-func (m *member) newLogStore() *logstore.Store {
-	return logstore.New(retry.Store{Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, Logger: m.logger, Timeout: recordReadTimeout}, m.identity)
+// readLog passes the log of m.store to read, which must not keep it.
+func (m *member) readLog(ctx context.Context, read func(*logstore.Store) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	bucket := retry.Store{Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, Logger: m.logger, Timeout: recordReadTimeout}
+	logStore := logstore.Open(ctx, bucket, m.identity, mirror.Options{OpenBucket: m.logBuckets.OpenBucket})
+	if err := logStore.WaitForLogBuckets(ctx); err != nil {
+		return err
+	}
+	return read(logStore)
 }
 
 // findSealedMove returns the move that has sealed m.store, or the zero value. It precedes any use
@@ -73,16 +82,18 @@ func (m *member) findSealedMove(ctx context.Context) (cluster.Move, error) {
 	if err != nil || move.ClusterID != m.identity.ClusterID {
 		return cluster.Move{}, err
 	}
-	logStore := m.newLogStore()
-	position, err := logStore.FindSeal(ctx, move)
+	var position uint64
 	// A log that ends below what the move has copied was deleted with its seal, and would start a second history.
 	hasCopiedLog := move.MinSealPosition <= 1
-	if err == nil && position == 0 && !hasCopiedLog {
-		err = logStore.ScanPositions(ctx, move.MinSealPosition-1, logstore.MaxPosition, func(logstore.ObjectInfo) bool {
+	err = m.readLog(ctx, func(logStore *logstore.Store) (err error) {
+		if position, err = logStore.FindSeal(ctx, move); err != nil || position != 0 || hasCopiedLog {
+			return err
+		}
+		return logStore.ScanPositions(ctx, move.MinSealPosition-1, logstore.MaxPosition, func(logstore.ObjectInfo) bool {
 			hasCopiedLog = true
 			return false
 		})
-	}
+	})
 	if err != nil || position == 0 && hasCopiedLog {
 		return cluster.Move{}, err
 	}
@@ -129,11 +140,15 @@ func (m *member) waitForTarget(ctx context.Context, move cluster.Move, target ob
 			return cluster.Identity{}, err
 		}
 	}
-	object, err := m.newLogStore().ReadEntry(ctx, identity.Origin.SealPosition)
+	var object logstore.Object
+	err = m.readLog(ctx, func(logStore *logstore.Store) (err error) {
+		object, err = logStore.ReadEntry(ctx, identity.Origin.SealPosition)
+		return err
+	})
 	if err == nil && !object.IsSealOf(move) {
 		err = fmt.Errorf("the target's %s names %s of the source, which is not the move's seal", cluster.IdentityKey, logformat.FormatName(identity.Origin.SealPosition))
 	}
-	return identity, cmp.Or(err, objectstore.CheckClock(target))
+	return identity, cmp.Or(err, objectstore.CheckClock(target), identity.Log.CheckStoreURL(target.Location()))
 }
 
 // targetTest is the self-test of the store to which the member has followed a move. It takes

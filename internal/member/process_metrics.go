@@ -50,8 +50,8 @@ func (p *peerLinks) getStats() peer.Stats {
 	return p.transport.Stats()
 }
 
-// billedCounts holds PUTs, GETs and bytes sent to other zones.
-type billedCounts [3]uint64
+// billedCounts holds PUTs, GETs and bytes sent to other zones, and then the results of countLogRequests.
+type billedCounts [6]uint64
 
 type requestSample struct {
 	time   time.Time

@@ -51,8 +51,11 @@ type Version string
 
 // Capabilities describes what the methods of Store cost on a provider. Their results are the same on all.
 type Capabilities struct {
-	// HasOrderedListing is false if a listing must fetch and sort a whole directory, whatever its limit and afterKey.
+	// HasOrderedListing is false if a listing must fetch and sort whole directories, whatever its limit and afterKey.
+	// Such a back end divides the keys of log entries, and only those, into small directories.
 	HasOrderedListing bool
+	// Zone is empty unless the bucket lies in that one zone, with which its objects can be lost.
+	Zone string
 	// HasCopy is false if Copy always returns ErrCopyUnsupported. If it is true, a server or its policy may still refuse.
 	HasCopy bool
 	// MaxKeysPerPage and MaxKeysPerDelete are the most keys in one request of List and of Delete.

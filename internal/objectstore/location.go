@@ -9,6 +9,12 @@ import (
 
 var prefixSegmentPattern = regexp.MustCompile(`^[A-Za-z0-9_.=@+-]+$`)
 
+// directoryBucketPattern matches the URL of an S3 Express One Zone bucket, or of its access point. AWS reserves these suffixes.
+var directoryBucketPattern = regexp.MustCompile(`^s3://[^/]*--xa?-s3(/|$)`)
+
+// IsDirectoryBucket reports whether storeURL is in a bucket of S3 Express One Zone.
+func IsDirectoryBucket(storeURL string) bool { return directoryBucketPattern.MatchString(storeURL) }
+
 // Location is a bucket and a key prefix. Its URL is SCHEME://BUCKET/PREFIX.
 type Location struct {
 	// Scheme selects the back end.

@@ -17,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica/backfill"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -45,9 +46,11 @@ type Config struct {
 	Logger    *slog.Logger
 
 	Identity cluster.Identity
-	MemberID uint64
-	Zone     string
-	Registry *registry.Registry
+	// OpenLogBucket is required if Identity.Log is separate.
+	OpenLogBucket mirror.Opener
+	MemberID      uint64
+	Zone          string
+	Registry      *registry.Registry
 	// IsOnOtherPrefix is that of recovery.Config.
 	IsOnOtherPrefix func(member registry.Member) bool
 	// Transport may be nil, for a member that coordinates through the store alone.
@@ -108,7 +111,7 @@ func Open(ctx context.Context, config Config) (*Replica, error) {
 	var err error
 	r.recovery, err = recovery.Open(ctx, recovery.Config{
 		Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger,
-		Identity: config.Identity, MemberID: config.MemberID, Registry: config.Registry, IsOnOtherPrefix: config.IsOnOtherPrefix,
+		Identity: config.Identity, OpenLogBucket: config.OpenLogBucket, MemberID: config.MemberID, Registry: config.Registry, IsOnOtherPrefix: config.IsOnOtherPrefix,
 		State:       state.Options{Directory: config.Directory, FS: config.FS, CacheSize: config.CacheSize, Deterministic: config.Deterministic, MaxLeaseCount: config.MaxLeaseCount, DefersPreload: true},
 		Checkpoints: config.Checkpoints, LogRetention: config.LogRetention, DecodeEntry: DecodeEntry,
 	})
@@ -187,6 +190,9 @@ func (r *Replica) Log() *log.Log { return r.log }
 
 // IsDistant reports whether other members are in a region that is nearer to the store.
 func (r *Replica) IsDistant() bool { return r.log.Status().IsDistant }
+
+// GetMirrorStatus returns the zero value unless the log is separate.
+func (r *Replica) GetMirrorStatus() mirror.Status { return r.recovery.Store().GetMirrorStatus() }
 
 // IsStoreReachable reports whether the store has recently confirmed anything
 // to this member, directly or through a peer, and lets its writes commit.

@@ -14,6 +14,8 @@ A resumed member stopped with `has two winners` on a store that had overwritten 
 
 The collector missed the member's pin and deleted an entry that the member knew. A late PUT then created that position again. `compareResponse` trusts the pin, and does not read the retirement marker.
 
+An operator who deletes the entries of a replaced [log store](../mirrored-log.md) before its marker causes the same stop, in 2 of 400 seeds that suspend a member across that deletion.
+
 ## Fix
 
 None. Reading the marker is not enough: a retired segment whose pin the collector has seen is still complete, so that would also hide a real overwrite there.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/dev/latency"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -67,7 +68,7 @@ func startRecordedClusterAs(t *testing.T, user string, options testcluster.Optio
 	// With the default periods, an abandoned lock would stop its workload for the rest of most runs.
 	options.ProxyPeerLinks, options.HasShortLeasePeriods = true, true
 	if options.Store == "" && options.Scheme == "" && !options.UsePreviousRelease {
-		options.Scheme = *storeScheme
+		options.Scheme, options.IsMirrored = *storeScheme, options.IsMirrored || *mirrorsLog
 	}
 	if options.Store == "" {
 		options.Faults = &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01}
@@ -189,8 +190,13 @@ func (f *fixture) waitForWrites(members ...*testcluster.Member) {
 // getLastNumber returns the highest segment or position in the keys below prefix, or -1.
 func (f *fixture) getLastNumber(prefix string) int {
 	var objects []objectstore.ObjectInfo
+	bucket := f.bucket
+	if *mirrorsLog && prefix == "log/" {
+		bucket = f.Store.Open(f.t, devcluster.FormatLogStoreURL(devcluster.LogBuckets[1]))
+		defer bucket.(objectstore.Backend).CloseConnections()
+	}
 	require.NoError(f.t, retryUntilSuccess(f.t.Context(), func(ctx context.Context) (err error) {
-		objects, err = f.bucket.List(ctx, prefix, 0)
+		objects, err = bucket.List(ctx, prefix, 0)
 		return err
 	}))
 	number := -1

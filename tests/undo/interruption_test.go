@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -66,6 +67,6 @@ func TestVerifyOutlastsCheckpointsThatAreDroppedDuringDownload(t *testing.T) {
 	testassert.RequireOK(rand.Read(value))(t)
 	f.putKey("large", string(value))
 	f.writeUntil("two checkpoints exist", func() bool { return f.countObjects("checkpoints/verified/") >= 2 })
-	source := testassert.RequireOK(replay.OpenSource(t.Context(), &droppingStore{Store: f.bucket, fixture: f}, f.bucket, slog.New(slog.DiscardHandler)))(t)
+	source := testassert.RequireOK(replay.OpenSource(t.Context(), &droppingStore{Store: f.bucket, fixture: f}, f.bucket, mirror.Options{}, slog.New(slog.DiscardHandler)))(t)
 	assert.True(t, testassert.RequireOK((&inspect.Bucket{Source: source}).Verify(t.Context(), t.TempDir()))(t).IsWhole)
 }

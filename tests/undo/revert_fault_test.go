@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/ops/revert"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -24,7 +25,7 @@ import (
 )
 
 func (f *fixture) openSource() *replay.Source {
-	return testassert.RequireOK(replay.OpenSource(f.t.Context(), f.bucket, f.bucket, slog.New(slog.DiscardHandler)))(f.t)
+	return testassert.RequireOK(replay.OpenSource(f.t.Context(), f.bucket, f.bucket, mirror.Options{}, slog.New(slog.DiscardHandler)))(f.t)
 }
 
 func TestDelayedAttemptOfRevertHasNoEffect(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -23,6 +24,12 @@ const (
 
 	zoneCount = 3
 )
+
+// LogBuckets are directory buckets in the first two zones, for a separate log.
+var LogBuckets = []string{"log-a--local-az1--x-s3", "log-b--local-az2--x-s3"}
+
+// FormatLogStoreURL returns the URL of the local cluster's prefix in a bucket of LogBuckets.
+func FormatLogStoreURL(bucket string) string { return "s3://" + bucket + "/" + Prefix }
 
 // Layout names the members of a local cluster and their files.
 type Layout struct {
@@ -63,8 +70,8 @@ func (l Layout) NewMemberSpec(index int, clientAddress string, extraFlags []stri
 	}
 }
 
-// InitializeStore is `tailrace init` for the store at endpoint.
-func InitializeStore(ctx context.Context, endpoint, storeURL string, segmentSize uint64, settings command.Settings) error {
+// InitializeStore is `tailrace init` for the store at endpoint. The log goes to logBuckets, if there are any.
+func InitializeStore(ctx context.Context, endpoint, storeURL string, segmentSize uint64, settings command.Settings, logBuckets ...string) error {
 	store, err := OpenStore(ctx, endpoint, storeURL, AccessKey)
 	if err != nil {
 		return err
@@ -74,5 +81,18 @@ func InitializeStore(ctx context.Context, endpoint, storeURL string, segmentSize
 		return err
 	}
 	identity.InitialSettings = cmp.Or(settings, identity.InitialSettings)
+	if err := cluster.CheckVacant(ctx, store); err != nil {
+		return err
+	}
+	logStores := make([]objectstore.Backend, len(logBuckets))
+	for index, bucket := range logBuckets {
+		if logStores[index], err = OpenStore(ctx, endpoint, FormatLogStoreURL(bucket), AccessKey); err != nil {
+			return err
+		}
+		_ = logStores[index].CreateBucket(ctx) // It may exist. Otherwise the next request fails.
+	}
+	if identity.Log, err = cluster.CreateLogLayout(ctx, store, logStores, identity.ClusterID); err != nil {
+		return err
+	}
 	return cluster.Initialize(ctx, store, identity)
 }

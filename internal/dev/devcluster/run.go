@@ -38,8 +38,9 @@ type Options struct {
 	StorePort  int
 	StoreFlags []string
 	ServeFlags []string
-	// Settings apply if Directory holds no cluster yet.
-	Settings command.Settings
+	// Settings and LogStoreCount apply if Directory holds no cluster yet.
+	Settings      command.Settings
+	LogStoreCount int
 	// Output receives the table of processes once all members serve.
 	Output io.Writer
 }
@@ -47,6 +48,9 @@ type Options struct {
 func (o Options) validate() error {
 	if o.MemberCount < 1 || o.MemberCount > maxMemberCount {
 		return fmt.Errorf("--members must be from 1 to %d, not %d", maxMemberCount, o.MemberCount)
+	}
+	if o.LogStoreCount < 0 || o.LogStoreCount > len(LogBuckets) {
+		return fmt.Errorf("--log-stores must be from 0 to %d, not %d", len(LogBuckets), o.LogStoreCount)
 	}
 	if lastFirstPort := math.MaxUint16 - o.MemberCount + 1; o.ClientPort < 1 || o.ClientPort > lastFirstPort {
 		return fmt.Errorf("--client-port must be from 1 to %d, not %d", lastFirstPort, o.ClientPort)
@@ -127,7 +131,7 @@ func startStore(ctx context.Context, supervisor *supervisor, address string, opt
 	if err := process.WaitReady(ctx); err != nil {
 		return nil, err
 	}
-	if err := InitializeStore(ctx, layout.StoreEndpoint, StoreURL, cluster.DefaultSegmentSize, options.Settings); !errors.Is(err, cluster.ErrAlreadyInitialized) {
+	if err := InitializeStore(ctx, layout.StoreEndpoint, StoreURL, cluster.DefaultSegmentSize, options.Settings, LogBuckets[:options.LogStoreCount]...); !errors.Is(err, cluster.ErrAlreadyInitialized) {
 		return process, err
 	}
 	defaults := command.DefaultSettings()

@@ -45,9 +45,9 @@ func ListStoreFlags(storeURL, endpoint string) []string {
 
 func formatAzureEndpoint(endpoint string) string { return endpoint + "/" + AzureAccount }
 
-// OpenStore returns a client of a local store.
+// OpenStore returns a client of a local store, also of a directory bucket.
 func OpenStore(ctx context.Context, endpoint, storeURL, accessKey string) (objectstore.Backend, error) {
-	return backends.OpenStore(ctx, storeURL, backends.Options{
+	return backends.OpenLogStore(ctx, storeURL, backends.Options{
 		S3:    backends.S3Options{Endpoint: endpoint, Credentials: credentials.NewStaticCredentialsProvider(accessKey, SecretKey, "")},
 		Azure: backends.AzureOptions{ConnectionString: "BlobEndpoint=" + formatAzureEndpoint(endpoint) + ";AccountKey=" + AzureKey},
 		GCS:   backends.GCSOptions{Endpoint: endpoint, TokenSource: oauth2.StaticTokenSource(&oauth2.Token{AccessToken: accessKey})},

@@ -37,7 +37,7 @@ func newStaticAction(header http.Header, body string) action {
 }
 
 func (s *Server) prepareAction(request storeRequest) action {
-	bucket, faults := s.getBucket(request.bucketName), s.faults.Load()
+	bucket, faults := s.getBucket(request.bucketName), s.getBucketFaults(request.bucketName)
 	if err := faults.checkLimits(bucket, request); err != nil {
 		return newFailedAction(err)
 	}

@@ -42,7 +42,7 @@ func (s *Server) prepareBatch(request storeRequest) action {
 		for _, part := range parts {
 			group.Go(func() error {
 				deletion := s.prepareAction(part.request)
-				if s.faults.Load().drawDeleteFailure() {
+				if s.getBucketFaults(request.bucketName).drawDeleteFailure() {
 					part.request.writeError(part, errInjected)
 				} else if err := deletion.commit(); err != nil {
 					part.request.writeError(part, err)

@@ -13,6 +13,7 @@ import (
 const (
 	controlPathPrefix = "/_control/"
 	faultsPath        = controlPathPrefix + "faults"
+	objectsPathPrefix = controlPathPrefix + "objects/"
 	// StatsPath serves Stats as JSON.
 	StatsPath          = controlPathPrefix + "stats"
 	maxControlBodySize = 1 << 20
@@ -35,6 +36,13 @@ func (s *Server) newControlHandler() http.Handler {
 			return
 		}
 		writeJSON(writer, faults)
+	})
+	mux.HandleFunc("DELETE "+objectsPathPrefix+"{bucket}", func(writer http.ResponseWriter, request *http.Request) {
+		if err := s.EmptyBucket(request.PathValue("bucket")); err != nil {
+			http.Error(writer, err.Error(), convertError(err).status)
+			return
+		}
+		writeJSON(writer, struct{}{})
 	})
 	return mux
 }
@@ -69,6 +77,11 @@ func (c ControlClient) SetFaults(ctx context.Context, faults Faults) error {
 		return err
 	}
 	return c.call(ctx, http.MethodPut, faultsPath, body, &Faults{})
+}
+
+// EmptyBucket is Server.EmptyBucket.
+func (c ControlClient) EmptyBucket(ctx context.Context, name string) error {
+	return c.call(ctx, http.MethodDelete, objectsPathPrefix+name, nil, &struct{}{})
 }
 
 func (c ControlClient) call(ctx context.Context, method, path string, body []byte, result any) error {

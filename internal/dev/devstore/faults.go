@@ -96,6 +96,10 @@ type Faults struct {
 	BucketSettings map[string]string `json:"bucket_settings,omitempty"`
 	// Outages fails all requests of an access key, including those in flight.
 	Outages map[string]Failure `json:"outages,omitempty"`
+	// SessionLifetime, unless 0, replaces the 5 minutes of a directory bucket's sessions.
+	SessionLifetime time.Duration `json:"session_lifetime_ns,omitempty"`
+	// Buckets replaces all of these settings for the buckets that it names.
+	Buckets map[string]*Faults `json:"buckets,omitempty"`
 }
 
 // Validate reports the first invalid field.
@@ -119,8 +123,15 @@ func (f *Faults) Validate() error {
 	if f.MaxBodyBytes < 0 || f.QuotaBytes < 0 {
 		return fmt.Errorf("maximum body size %d and quota %d must not be negative", f.MaxBodyBytes, f.QuotaBytes)
 	}
-	if f.MaxLateDelay < 0 {
-		return fmt.Errorf("maximum late delay %s must not be negative", f.MaxLateDelay)
+	if f.MaxLateDelay < 0 || f.SessionLifetime < 0 {
+		return fmt.Errorf("maximum late delay %s and session lifetime %s must not be negative", f.MaxLateDelay, f.SessionLifetime)
+	}
+	for name, faults := range f.Buckets {
+		if faults == nil || len(faults.Buckets) > 0 {
+			return fmt.Errorf("faults of bucket %q must be an object without buckets", name)
+		} else if err := faults.Validate(); err != nil {
+			return fmt.Errorf("bucket %q: %w", name, err)
+		}
 	}
 	for _, outages := range []map[string]Failure{f.Outages, f.WriteOutages} {
 		for accessKey, failure := range outages {

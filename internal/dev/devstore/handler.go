@@ -22,7 +22,7 @@ func (s *Server) serveRequest(httpWriter http.ResponseWriter, httpRequest *http.
 	arrival := time.Now()
 	request := parseRequest(httpRequest)
 	writer := &countingWriter{ResponseWriter: httpWriter, status: http.StatusOK}
-	faults := s.faults.Load()
+	faults := s.getBucketFaults(request.bucketName)
 	plan := faults.samplePlan(request, &s.presetModel, scheduler.System{})
 	outage := faults.getOutage(request)
 
@@ -48,7 +48,7 @@ func (s *Server) serveRequest(httpWriter http.ResponseWriter, httpRequest *http.
 	if faults.DateOffset != 0 {
 		writer.Header().Set("Date", time.Now().Add(faults.DateOffset).UTC().Format(http.TimeFormat))
 	}
-	outage = cmp.Or(outage, s.faults.Load().getOutage(request))
+	outage = cmp.Or(outage, s.getBucketFaults(request.bucketName).getOutage(request))
 	switch failure := cmp.Or(outage, plan.failure); {
 	case failure == FailureTimeout, failure == FailureReset:
 		s.counters.record(request, string(failure), 0)
@@ -97,7 +97,7 @@ func (s *Server) withholdResponse(request storeRequest, isOutage bool) {
 			return
 		case <-time.After(outagePollInterval):
 		}
-		if isOutage && s.faults.Load().getOutage(request) == "" {
+		if isOutage && s.getBucketFaults(request.bucketName).getOutage(request) == "" {
 			return
 		}
 	}

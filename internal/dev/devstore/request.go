@@ -12,15 +12,16 @@ import (
 type operation string
 
 const (
-	operationGet          operation = "get"
-	operationPut          operation = "put"
-	operationCreate       operation = "create"
-	operationCopy         operation = "copy"
-	operationList         operation = "list"
-	operationDelete       operation = "delete"
-	operationCreateBucket operation = "create_bucket"
-	operationGetSettings  operation = "get_settings"
-	operationUnsupported  operation = "unsupported"
+	operationGet           operation = "get"
+	operationPut           operation = "put"
+	operationCreate        operation = "create"
+	operationCopy          operation = "copy"
+	operationList          operation = "list"
+	operationDelete        operation = "delete"
+	operationCreateBucket  operation = "create_bucket"
+	operationCreateSession operation = "create_session"
+	operationGetSettings   operation = "get_settings"
+	operationUnsupported   operation = "unsupported"
 )
 
 func (o operation) isMutation() bool {

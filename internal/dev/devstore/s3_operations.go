@@ -46,7 +46,7 @@ func preparePut(bucket *bucket, request storeRequest, faults *Faults) action {
 	checksum, digest := crc32.NewIEEE(), md5.New()
 	prepared := prepareWrite(bucket, write{
 		key: request.key, body: request.Body, dateOffset: faults.DateOffset,
-		checksums:    map[hash.Hash]string{checksum: request.Header.Get("X-Amz-Checksum-Crc32"), digest: request.Header.Get("Content-MD5")},
+		checksums:    map[hash.Hash]string{checksum: request.Header.Get(crc32Header), digest: request.Header.Get("Content-MD5")},
 		precondition: precondition{isVacant: faults.isCreateOnly(request), etag: request.Header.Get("If-Match")},
 	})
 	prepared.respond = func(writer http.ResponseWriter) { writer.Header().Set("ETag", formatETag(digest)) }
@@ -77,7 +77,10 @@ type listResult struct {
 	IsTruncated           bool
 	NextContinuationToken string `xml:",omitempty"`
 	Contents              []listedObject
+	CommonPrefixes        []commonPrefix
 }
+
+type commonPrefix struct{ Prefix string }
 
 func prepareList(bucket *bucket, request storeRequest) action {
 	query := request.URL.Query()

@@ -3,6 +3,8 @@ package devstore
 import (
 	"net/http"
 	"strings"
+
+	"github.com/nilvane/tailrace/internal/objectstore/s3"
 )
 
 // s3Dialect is S3's REST API, in path style.
@@ -18,6 +20,9 @@ func parseS3Request(httpRequest *http.Request) storeRequest {
 	_, credential, _ := strings.Cut(request.Header.Get("Authorization"), "Credential=")
 	request.accessKey, _, _ = strings.Cut(credential, "/")
 	request.operation = classifyS3Request(request)
+	if s3.IsDirectoryBucket(request.bucketName) {
+		return convertToExpress(request)
+	}
 	return request
 }
 

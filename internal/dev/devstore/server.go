@@ -1,14 +1,16 @@
 // Package devstore is a durable local object store with latency and fault injection, for development
-// and tests. It answers Tailrace's requests for S3, Azure Blob Storage and Google Cloud Storage, on one
-// port. It verifies no signatures: the access key only tells clients apart.
+// and tests. It answers Tailrace's requests for S3, S3 Express One Zone, Azure Blob Storage and Google Cloud
+// Storage, on one port. It verifies no signatures: the access key only tells clients apart.
 package devstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -191,9 +193,33 @@ func (s *Server) SetFaults(faults Faults) error {
 // GetFaults returns a copy of the fault settings.
 func (s *Server) GetFaults() Faults { return *s.faults.Load().clone() }
 
+func (s *Server) getBucketFaults(bucketName string) *Faults {
+	faults := s.faults.Load()
+	return cmp.Or(faults.Buckets[bucketName], faults)
+}
+
+// EmptyBucket deletes all objects of a bucket, as the loss of its zone would.
+func (s *Server) EmptyBucket(name string) error {
+	emptied := s.getBucket(name)
+	if emptied == nil {
+		return errNoSuchBucket
+	}
+	objects, _ := emptied.listObjects("", "", math.MaxInt)
+	for _, object := range objects {
+		if err := emptied.deleteObject(object.key, precondition{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (f *Faults) clone() *Faults {
 	cloned := *f
 	cloned.UnknownOutcomes, cloned.Outages = slices.Clone(f.UnknownOutcomes), maps.Clone(f.Outages)
 	cloned.WriteOutages, cloned.BucketSettings = maps.Clone(f.WriteOutages), maps.Clone(f.BucketSettings)
+	cloned.Buckets = maps.Clone(f.Buckets)
+	for name, faults := range f.Buckets {
+		cloned.Buckets[name] = faults.clone()
+	}
 	return &cloned
 }

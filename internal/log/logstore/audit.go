@@ -46,7 +46,7 @@ func (s *Store) AuditEntry(ctx context.Context, position uint64, expectedChecksu
 	default:
 		return EntryIntact, object, nil
 	}
-	switch isRetired, err := s.IsRetired(ctx, position); {
+	switch isRetired, err := s.MayBeRemoved(ctx, position); {
 	case err != nil:
 		return 0, Object{}, err
 	case isRetired:

@@ -31,6 +31,10 @@ func (s *Store) CreateEntry(ctx context.Context, position uint64, body []byte) e
 
 // FetchIdentity is one attempt of CheckIdentity. WaitForIdentity shares it.
 func (s *Store) FetchIdentity(ctx context.Context) error {
+	if s.mirror != nil {
+		// A check of the log stores follows each of their answers. The cluster's own prefix may be much slower, and holds no entry.
+		return s.identity.waitForRecentCheck(ctx)
+	}
 	s.identity.mutex.Lock()
 	s.identity.startedAt = s.bucket.Scheduler.Now()
 	s.identity.mutex.Unlock()
@@ -69,7 +73,7 @@ func (s *Store) TakeFetchFailure() bool { return s.hasReadFailed.Swap(false) }
 // TestCreateOnly passes the result of selftest.CheckOverwriteRefused for the log's bucket to report.
 // It then deletes the test object, even if ctx has ended. One that remains is harmless.
 func (s *Store) TestCreateOnly(ctx context.Context, report func(error)) {
-	tasks, store := s.bucket.Scheduler, s.GuardMutations(s.bucket.Store)
+	tasks, store := s.bucket.Scheduler, s.GuardMutations(s.chooseTestedBucket())
 	key := objectstore.FormatSelfTestKey(fmt.Sprintf("%016x%016x", tasks.Uint64(), tasks.Uint64()))
 	testContext, cancelTest := tasks.WithTimeout(ctx, 2*s.bucket.Timeout)
 	report(selftest.CheckOverwriteRefused(testContext, store, key, tasks.Sleep))

@@ -69,16 +69,25 @@ func (c *identityChecker) checkIdentity(ctx context.Context) error {
 	case json.Unmarshal(object, &stored) == nil && stored.ClusterID != c.clusterID:
 		evidence = fmt.Sprintf("names cluster %x instead of %x, so the prefix was initialised again", stored.ClusterID, c.clusterID)
 	}
+	if evidence != "" {
+		c.setFailure(&objectstore.ContradictionError{Key: cluster.IdentityKey, Evidence: evidence})
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.confirmedAt = max(c.confirmedAt, sentAt); evidence != "" && c.failure == nil {
-		c.failure = &objectstore.ContradictionError{Key: cluster.IdentityKey, Evidence: evidence}
-		c.failed.Open()
-	}
+	c.confirmedAt = max(c.confirmedAt, sentAt)
 	c.recentLatencies = [2]time.Duration{c.recentLatencies[1], c.scheduler.Now() - sentAt}
 	c.answered.Open()
 	c.answered = c.scheduler.NewLatch()
 	return nil
+}
+
+func (c *identityChecker) setFailure(failure *objectstore.ContradictionError) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.failure == nil {
+		c.failure = failure
+		c.failed.Open()
+	}
 }
 
 func (c *identityChecker) getFailure() error {

@@ -6,16 +6,19 @@
 //   - Whether the prefix still belongs to the cluster: identityChecker.
 //   - Which responses wait for that check: CreateEntry, FetchEntry and FetchPrefix.
 //   - Whether a position may have been truncated: IsRetired.
+//   - Which buckets hold a position, if the log has its own: package mirror.
 //
 // The package holds no pin. A deleted position can be written again, so a result is
 // evidence only if the caller had pinned its segment, or if IsRetired is false afterwards.
 package logstore
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
@@ -32,17 +35,23 @@ type Store struct {
 	identity      *identityChecker
 	hasReadFailed *atomic.Bool
 	space         *spaceMonitor
+	mirror        *mirror.Store
 }
 
-// New returns the log in bucket, with the retry policy of bucket. It sends no request.
+// New returns the log in bucket, with the retry policy of bucket. It sends no request. A separate log needs Open.
 func New(bucket retry.Store, identity cluster.Identity) *Store {
+	if identity.Log.IsSeparate() {
+		panic("logstore: identity.Log is separate, which needs Open")
+	}
+	return Open(context.Background(), bucket, identity, mirror.Options{})
+}
+
+func newStore(bucket retry.Store, identity cluster.Identity) *Store {
 	if identity.SegmentSize == 0 {
 		panic("logstore: identity.SegmentSize is 0")
 	}
-	space := &spaceMonitor{Store: bucket.Store, scheduler: bucket.Scheduler}
-	bucket.Store = space
 	return &Store{
-		bucket: bucket, space: space, clusterID: identity.ClusterID, segmentSize: identity.SegmentSize, firstPosition: identity.GetFirstPosition(),
+		bucket: bucket, clusterID: identity.ClusterID, segmentSize: identity.SegmentSize, firstPosition: identity.GetFirstPosition(),
 		identity: newIdentityChecker(bucket.Scheduler, bucket.Store, identity.ClusterID), hasReadFailed: new(atomic.Bool),
 	}
 }

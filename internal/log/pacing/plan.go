@@ -44,6 +44,10 @@ const (
 	contendedProbeSlowdown = 2
 	// minPollCount is the fewest polls that each group needs for each foreign position.
 	minPollCount = 2.5
+	// A lost race in a mirror takes four round trips: the PUT, the wait for the winner's copy, a GET of it, and the check of the markers.
+	mirroredLatencyDivisor = 4
+	// mirroredShare of the openings remains in a mirror, where each has a second PUT. journal/mirrored-log.md has the trade-off.
+	mirroredShare = 0.84
 	// outlierFactor is how far above the group's slowdown a member's own makes it leave the races.
 	outlierFactor = 2
 )
@@ -78,6 +82,8 @@ type Snapshot struct {
 	PutBudget  int
 	// PutLatency is that of a slow PUT, or 0 if unknown. PutSpread is the difference from a fast one.
 	PutLatency, PutSpread time.Duration
+	// IsMirrored means that a claim takes three requests in turn, of which only the first is a race.
+	IsMirrored bool
 	// IsRacingObstructed is from LossMeter.IsObstructed.
 	IsRacingObstructed bool
 	// IsSaturated means that the links limit the group, so that bulk data queues on them.
@@ -131,7 +137,11 @@ func (s Snapshot) ComputeIdealRacerCount() int {
 		return MinRacerCount
 	}
 	claimSpacing := computeSpacing(float64(s.PutBudget) * openingShare)
-	if s.PutLatency > 0 && s.PutLatency < MinRacerCount*claimSpacing {
+	raceLatency := s.PutLatency
+	if s.IsMirrored {
+		raceLatency /= mirroredLatencyDivisor
+	}
+	if raceLatency > 0 && raceLatency < MinRacerCount*claimSpacing {
 		// The store answers within the interval, so a retry hedges as well as a second racer.
 		return 1
 	}
@@ -150,6 +160,9 @@ func (s Snapshot) ComputeIdealRacerCount() int {
 func (s Snapshot) ComputePlan() Plan {
 	racerCount, memberCount := s.agreeOnRacerCount(), len(s.Members)+s.ForeignCount
 	clusterShare, groupShare := openingShare, openingShare
+	if s.IsMirrored {
+		groupShare *= mirroredShare
+	}
 	if s.ForeignCount > 0 {
 		groupShare *= contendedShare * float64(len(s.Members)) / float64(memberCount)
 		if len(s.Members) > 1 && 2*(len(s.Members)+s.FollowerCount) > s.KnownCount {

@@ -161,10 +161,12 @@ func (p *Pins) replacePin(ctx context.Context, segment uint64, lostKey string) e
 	return nil
 }
 
-// ConfirmRetirement implements log.Pins. It sends only GETs, which a wrong listing cannot affect.
+// ConfirmRetirement implements log.Pins. In one bucket it sends only GETs, which a wrong listing cannot affect.
 func (p *Pins) ConfirmRetirement(ctx context.Context, segment, segmentSize uint64) (bool, error) {
-	if hasRecord, err := p.hasRetirementRecord(ctx, segment); err != nil || !hasRecord {
+	if hasRecord, err := p.hasRetirementRecord(ctx, segment); err != nil {
 		return false, err
+	} else if !hasRecord {
+		return p.logStore.IsDispensable(ctx, segment*segmentSize)
 	}
 	// A true record follows the first entry of the next segment, which is deleted only after that segment's record.
 	switch isOccupied, err := p.logStore.IsOccupied(ctx, (segment+1)*segmentSize); {

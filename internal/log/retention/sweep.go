@@ -77,7 +77,7 @@ func (c *Collector) endPass(hasReachedEnd bool) bool {
 func (c *Collector) sweepPage(ctx context.Context) (hasReachedEnd bool, err error) {
 	var segments []segmentObjects
 	size, objectCount := c.logStore.SegmentSize(), 0
-	if err := c.logStore.ScanPositions(ctx, c.sweep.position+1, c.nextSegment*size-1, func(object logstore.ObjectInfo) bool {
+	if err := c.logStore.WithCopies().ScanPositions(ctx, c.sweep.position+1, c.nextSegment*size-1, func(object logstore.ObjectInfo) bool {
 		if segment := object.Position / size; len(segments) == 0 || segments[len(segments)-1].segment != segment {
 			segments = append(segments, segmentObjects{segment: segment})
 		}

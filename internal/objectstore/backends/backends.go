@@ -51,6 +51,14 @@ var providers = []provider{
 
 // OpenStore parses storeURL and resolves the credentials. It sends no request to the store.
 func OpenStore(ctx context.Context, storeURL string, options Options) (objectstore.Backend, error) {
+	if objectstore.IsDirectoryBucket(storeURL) {
+		return nil, fmt.Errorf("store URL %q: a directory bucket lies in one zone and does not list keys in order, so it can only be a --log-store; use a general purpose bucket", storeURL)
+	}
+	return OpenLogStore(ctx, storeURL, options)
+}
+
+// OpenLogStore is OpenStore for a prefix that holds only log entries and a few other objects. It also accepts a directory bucket.
+func OpenLogStore(ctx context.Context, storeURL string, options Options) (objectstore.Backend, error) {
 	var forms []string
 	for _, provider := range providers {
 		if strings.HasPrefix(storeURL, provider.scheme+"://") {
@@ -59,4 +67,16 @@ func OpenStore(ctx context.Context, storeURL string, options Options) (objectsto
 		forms = append(forms, provider.scheme+"://"+provider.pathSyntax)
 	}
 	return nil, fmt.Errorf("store URL %q must have the form %s", storeURL, strings.Join(forms, " or "))
+}
+
+// OpenLogStores calls OpenLogStore for each of storeURLs.
+func OpenLogStores(ctx context.Context, storeURLs []string, options Options) (stores []objectstore.Backend, err error) {
+	for _, storeURL := range storeURLs {
+		store, err := OpenLogStore(ctx, storeURL, options)
+		if err != nil {
+			return nil, fmt.Errorf("log store: %w", err)
+		}
+		stores = append(stores, store)
+	}
+	return stores, nil
 }

@@ -55,6 +55,16 @@ func runOnS3Servers(t *testing.T, kinds ...teststore.Kind) {
 	}
 }
 
+func TestContractOnDirectoryBucket(t *testing.T) {
+	t.Parallel()
+	server := teststore.Start(t, teststore.Devstore)
+	require.NoError(t, openLogStore(t, server.Endpoint, directoryBucketURL).CreateBucket(t.Context()))
+	storetest.RunBackendChecks(t, storetest.Server{
+		Endpoint: server.Endpoint, BucketURL: directoryBucketURL, MissingBucketURL: "s3://missing--use1-az4--x-s3",
+		Open: openLogStore, LimitPage: limitS3Page, HasNoSettings: true, IsAuthentication: isSessionRequest,
+	})
+}
+
 func runOnAzureServer(t *testing.T, kind teststore.Kind) {
 	t.Parallel()
 	storetest.RunBackendChecks(t, storetest.Server{

@@ -23,7 +23,7 @@ var archiveClasses = []types.TransitionStorageClass{types.TransitionStorageClass
 func (b *backend) CheckLifecycle(ctx context.Context) error {
 	var rules []types.LifecycleRule
 	if err := b.sendRequest(storehttp.OperationGetSettings, "?lifecycle", func() error {
-		output, err := b.client.GetBucketLifecycleConfiguration(ctx, &awss3.GetBucketLifecycleConfigurationInput{Bucket: &b.location.Bucket})
+		output, err := b.client.GetBucketLifecycleConfiguration(ctx, &awss3.GetBucketLifecycleConfigurationInput{Bucket: &b.location.Bucket}, disableSession)
 		if err == nil {
 			rules = output.Rules
 		} else if getErrorCode(err) == "NoSuchLifecycleConfiguration" {
@@ -31,7 +31,7 @@ func (b *backend) CheckLifecycle(ctx context.Context) error {
 		}
 		return err
 	}); err != nil {
-		return fmt.Errorf("the lifecycle rules cannot be read (s3:GetLifecycleConfiguration): make sure that none expires objects under the prefix: %w", err)
+		return fmt.Errorf("the lifecycle rules cannot be read (s3:GetLifecycleConfiguration, or s3express: for a directory bucket): make sure that none expires objects under the prefix: %w", err)
 	}
 	for _, rule := range rules {
 		if action := describeHarm(rule); action != "" && rule.Status == types.ExpirationStatusEnabled && isMatchingPrefix(rule, b.location.Prefix) {
@@ -68,8 +68,11 @@ func isMatchingPrefix(rule types.LifecycleRule, prefix string) bool {
 const versioningAdvice = "versioning is enabled, so a busy log leaves millions of versions and delete markers a day: " +
 	"suspend it, or expire noncurrent versions after one day and set ExpiredObjectDeleteMarker"
 
-// CheckSettings implements objectstore.Admin. ParseLocation has refused the only unsupported type of bucket.
+// CheckSettings implements objectstore.Admin. A directory bucket has no versioning.
 func (b *backend) CheckSettings(ctx context.Context) (advice []string, err error) {
+	if b.isDirectoryBucket() {
+		return nil, nil
+	}
 	if err := b.sendRequest(storehttp.OperationGetSettings, "?versioning", func() error {
 		output, err := b.client.GetBucketVersioning(ctx, &awss3.GetBucketVersioningInput{Bucket: &b.location.Bucket})
 		if err == nil && output.Status == types.BucketVersioningStatusEnabled {
@@ -86,7 +89,7 @@ func (b *backend) CheckSettings(ctx context.Context) (advice []string, err error
 // already owns the bucket.
 func (b *backend) CreateBucket(ctx context.Context) error {
 	return b.sendRequest(storehttp.OperationCreateBucket, "", func() error {
-		_, err := b.client.CreateBucket(ctx, &awss3.CreateBucketInput{Bucket: &b.location.Bucket})
+		_, err := b.client.CreateBucket(ctx, &awss3.CreateBucketInput{Bucket: &b.location.Bucket}, disableSession)
 		if _, isOwned := errors.AsType[*types.BucketAlreadyOwnedByYou](err); isOwned {
 			return nil
 		}

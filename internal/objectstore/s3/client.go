@@ -29,7 +29,7 @@ const defaultEndpointRegion = "us-east-1"
 // Options holds what a store URL does not say.
 type Options struct {
 	// Endpoint is the base URL of an S3-compatible server, which is addressed
-	// in path style. Empty selects AWS.
+	// in path style, except for a directory bucket on a named host. Empty selects AWS.
 	Endpoint string
 	// Region and Profile, if set, replace those of the environment.
 	Region, Profile string
@@ -99,6 +99,11 @@ func Open(ctx context.Context, storeURL string, options Options) (objectstore.Ba
 	}
 	if err := store.selectEncryption(types.ServerSideEncryption(options.Encryption), options.KMSKeyID); err != nil {
 		return nil, err
+	}
+	if IsDirectoryBucket(location.Bucket) {
+		if err := store.enableSessions(logger); err != nil {
+			return nil, err
+		}
 	}
 	return store, nil
 }

@@ -39,9 +39,13 @@ func (b *backend) deleteObjects(ctx context.Context, keys []string) error {
 	for index, key := range keys {
 		objects[index].Key = b.qualifyKey(key)
 	}
+	var options []func(*awss3.Options)
+	if !b.isDirectoryBucket() {
+		options = append(options, awss3.WithAPIOptions(useContentMD5))
+	}
 	output, err := b.client.DeleteObjects(ctx, &awss3.DeleteObjectsInput{
 		Bucket: &b.location.Bucket, Delete: &types.Delete{Objects: objects, Quiet: aws.Bool(true)},
-	}, awss3.WithAPIOptions(useContentMD5))
+	}, options...)
 	if err != nil {
 		return err
 	}
@@ -59,6 +63,9 @@ func (b *backend) convertKeyErrors(keys []string, keyErrors []types.Error) error
 		aws.ToString(first.Key), &smithy.GenericAPIError{Code: aws.ToString(first.Code), Message: aws.ToString(first.Message)})}
 	for _, keyError := range keyErrors {
 		key, hasPrefix := strings.CutPrefix(aws.ToString(keyError.Key), b.location.Prefix)
+		if b.isDirectoryBucket() {
+			key = parsePath(key)
+		}
 		if !hasPrefix || !slices.Contains(keys, key) {
 			return partial.Err
 		}

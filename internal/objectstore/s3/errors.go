@@ -20,6 +20,7 @@ import (
 var (
 	errNoBucket     = fmt.Errorf("%w (create it, or correct --store, --s3-endpoint or AWS_REGION)", objectstore.ErrNoBucket)
 	errAccessDenied = fmt.Errorf("%w (the AWS credentials need s3:GetObject, s3:PutObject, s3:DeleteObject and s3:ListBucket, "+
+		"or s3express:CreateSession for a directory bucket, "+
 		"and a bucket policy may require --s3-encryption or --s3-kms-key-id)", objectstore.ErrAccessDenied)
 	errNotAuthenticated = fmt.Errorf("%w (the AWS access key or its secret is wrong or revoked, or a proxy changes signed headers)", objectstore.ErrAccessDenied)
 	errTokenRejected    = fmt.Errorf("the AWS %w", objectstore.ErrTokenRejected)

@@ -18,30 +18,45 @@ func (b *backend) List(ctx context.Context, prefix string, limit int) ([]objects
 }
 
 // ListAfter implements objectstore.Store.
-func (b *backend) ListAfter(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
+func (b *backend) ListAfter(ctx context.Context, prefix, afterKey string, limit int) (objects []objectstore.ObjectInfo, err error) {
 	finishListing := b.recentPuts.BeginListing()
+	if b.isDirectoryBucket() {
+		objects, err = b.walkDirectories(ctx, prefix, afterKey, limit)
+	} else {
+		objects, err = b.listInOrder(ctx, prefix, afterKey, limit)
+	}
+	finishListing(objects)
+	return objects, err
+}
+
+func (b *backend) listInOrder(ctx context.Context, prefix, afterKey string, limit int) ([]objectstore.ObjectInfo, error) {
 	input := &awss3.ListObjectsV2Input{Bucket: &b.location.Bucket, Prefix: b.qualifyKey(prefix)}
 	if afterKey != "" {
 		input.StartAfter = b.qualifyKey(afterKey)
 	}
-	objects, err := storehttp.CollectPages(limit, func(token string, remainingCount int) (page storehttp.Page, err error) {
+	return storehttp.CollectPages(limit, func(token string, remainingCount int) (storehttp.Page, error) {
 		if token != "" {
 			input.ContinuationToken = &token
 		}
 		if remainingCount > 0 {
 			input.MaxKeys = aws.Int32(int32(min(remainingCount, maxKeysPerRequest)))
 		}
-		err = b.sendRequest(storehttp.OperationList, prefix, func() (err error) {
+		var page listingPage
+		err := b.sendRequest(storehttp.OperationList, prefix, func() (err error) {
 			page, err = b.fetchPage(ctx, input)
 			return err
 		})
-		return page, err
+		return page.Page, err
 	})
-	finishListing(objects)
-	return objects, err
 }
 
-func (b *backend) fetchPage(ctx context.Context, input *awss3.ListObjectsV2Input) (page storehttp.Page, err error) {
+// listingPage has directories only if the request had a delimiter.
+type listingPage struct {
+	storehttp.Page
+	directories []string
+}
+
+func (b *backend) fetchPage(ctx context.Context, input *awss3.ListObjectsV2Input) (page listingPage, err error) {
 	output, err := b.client.ListObjectsV2(ctx, input)
 	switch {
 	case err != nil:
@@ -60,6 +75,9 @@ func (b *backend) fetchPage(ctx context.Context, input *awss3.ListObjectsV2Input
 			Size:         aws.ToInt64(object.Size),
 			LastModified: aws.ToTime(object.LastModified),
 		})
+	}
+	for _, directory := range output.CommonPrefixes {
+		page.directories = append(page.directories, strings.TrimPrefix(aws.ToString(directory.Prefix), b.location.Prefix))
 	}
 	return page, nil
 }

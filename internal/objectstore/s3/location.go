@@ -11,11 +11,19 @@ import (
 // Scheme begins the URLs of this back end.
 const Scheme = "s3"
 
-var (
-	// directoryBucketPattern matches the name of an S3 Express One Zone bucket, or of its access point.
-	directoryBucketPattern = regexp.MustCompile(`--xa?-s3$`)
-	bucketPattern          = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
-)
+var bucketPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+
+// IsDirectoryBucket reports whether name is that of a directory bucket.
+func IsDirectoryBucket(name string) bool { return objectstore.IsDirectoryBucket(Scheme + "://" + name) }
+
+// parseZone returns ZONE of NAME--ZONE--x-s3, or "" for a general purpose bucket.
+func parseZone(bucket string) string {
+	if !IsDirectoryBucket(bucket) {
+		return ""
+	}
+	parts := strings.Split(bucket, "--")
+	return parts[len(parts)-2]
+}
 
 // ParseLocation parses s3://BUCKET/PREFIX. The prefix is optional.
 func ParseLocation(storeURL string) (objectstore.Location, error) {
@@ -26,9 +34,6 @@ func ParseLocation(storeURL string) (objectstore.Location, error) {
 	bucket, prefix, _ := strings.Cut(path, "/")
 	if !bucketPattern.MatchString(bucket) {
 		return objectstore.Location{}, fmt.Errorf("store URL %q: bucket name must be 3 to 63 lowercase letters, digits, dots or hyphens", storeURL)
-	}
-	if directoryBucketPattern.MatchString(bucket) {
-		return objectstore.Location{}, fmt.Errorf("store URL %q: a directory bucket does not list keys in order; use a general purpose bucket", storeURL)
 	}
 	prefix, err := objectstore.ParsePrefix(prefix)
 	if err != nil {

@@ -15,7 +15,7 @@ func TestParseLocation(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, objectstore.Location{Scheme: "s3", Bucket: "bucket", Prefix: expectedPrefix}, location)
 	}
-	for _, storeURL := range []string{"", "bucket/a", "http://bucket/a", "s3://", "s3://Bucket", "s3://bucket//", "s3://bucket/a//b", "s3://bucket/../a", "s3://bucket/a?b", "s3://bucket/a\n", "s3://bucket--usw2-az1--x-s3/a"} {
+	for _, storeURL := range []string{"", "bucket/a", "http://bucket/a", "s3://", "s3://Bucket", "s3://bucket//", "s3://bucket/a//b", "s3://bucket/../a", "s3://bucket/a?b", "s3://bucket/a\n"} {
 		_, err := ParseLocation(storeURL)
 		assert.ErrorContains(t, err, "store URL", storeURL)
 	}

@@ -1,4 +1,4 @@
-// Package s3 is the back end for AWS S3 general purpose buckets and S3-compatible servers.
+// Package s3 is the back end for AWS S3, including the directory buckets of S3 Express One Zone, and for S3-compatible servers.
 package s3
 
 import (
@@ -30,14 +30,21 @@ type backend struct {
 	httpClient  *storehttp.Client
 	credentials *storehttp.CredentialCache[aws.Credentials]
 	recentPuts  *storeclock.RecentPuts
+	// sessions is nil unless the bucket is a directory bucket.
+	sessions *storehttp.CredentialCache[aws.Credentials]
 }
+
+func (b *backend) isDirectoryBucket() bool { return b.sessions != nil }
 
 // Location implements objectstore.Backend.
 func (b *backend) Location() objectstore.Location { return b.location }
 
 // Capabilities implements objectstore.Backend.
-func (*backend) Capabilities() objectstore.Capabilities {
-	return objectstore.Capabilities{HasOrderedListing: true, HasCopy: true, MaxKeysPerPage: maxKeysPerRequest, MaxKeysPerDelete: maxKeysPerRequest}
+func (b *backend) Capabilities() objectstore.Capabilities {
+	return objectstore.Capabilities{
+		HasOrderedListing: !b.isDirectoryBucket(), Zone: parseZone(b.location.Bucket), HasCopy: !b.isDirectoryBucket(),
+		MaxKeysPerPage: maxKeysPerRequest, MaxKeysPerDelete: maxKeysPerRequest,
+	}
 }
 
 // CloseConnections implements objectstore.Backend.
@@ -60,11 +67,19 @@ func (b *backend) sendRequest(operation storehttp.Operation, key string, request
 	if err := b.MeasureRequest(operation, func() error { return classifyError(request()) }); err != nil {
 		// MinIO and others reject a credential with status 400 and codes of their own.
 		if errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrTokenRejected) || errors.Is(err, objectstore.ErrRejected) {
-			b.credentials.NoteRejection()
+			if b.credentials.NoteRejection(); b.isDirectoryBucket() {
+				b.sessions.NoteRejection()
+			}
 		}
 		return fmt.Errorf("%s %s/%s: %w", operation, b.location, key, err)
 	}
 	return nil
 }
 
-func (b *backend) qualifyKey(key string) *string { return aws.String(b.location.Prefix + key) }
+// qualifyKey returns the name of key in the bucket.
+func (b *backend) qualifyKey(key string) *string {
+	if b.isDirectoryBucket() {
+		key = formatPath(key)
+	}
+	return aws.String(b.location.Prefix + key)
+}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"hash/crc32"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -27,20 +29,28 @@ func (b *backend) Create(ctx context.Context, key string, body []byte) error {
 	return b.sendRequest(storehttp.OperationCreate, key, func() error { return b.putObject(ctx, key, body, aws.String("*")) })
 }
 
-// putObject sends a checksum, without which a store commits a body that was damaged or cut short in
-// transit. It is Content-MD5, because SeaweedFS ignores the faster x-amz-checksum-crc32.
+// putObject sends a checksum, without which a store commits a body that was damaged or cut short in transit. It is
+// Content-MD5, because SeaweedFS ignores the faster x-amz-checksum-crc32, except for a directory bucket, which refuses that.
 func (b *backend) putObject(ctx context.Context, key string, body []byte, ifNoneMatch *string, options ...func(*awss3.Options)) error {
-	checksum, finishPut := md5.Sum(body), b.recentPuts.BeginPut(key, len(body), ifNoneMatch != nil)
-	output, err := b.client.PutObject(ctx, &awss3.PutObjectInput{
-		Bucket: &b.location.Bucket, Key: b.qualifyKey(key), Body: bytes.NewReader(body),
-		ContentMD5: aws.String(base64.StdEncoding.EncodeToString(checksum[:])), IfNoneMatch: ifNoneMatch,
+	input := &awss3.PutObjectInput{
+		Bucket: &b.location.Bucket, Key: b.qualifyKey(key), Body: bytes.NewReader(body), IfNoneMatch: ifNoneMatch,
 		ServerSideEncryption: b.encryption, SSEKMSKeyId: b.kmsKeyID,
-	}, options...)
+	}
+	var checksum [md5.Size]byte
+	if b.isDirectoryBucket() {
+		input.ChecksumCRC32 = aws.String(base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))))
+	} else {
+		checksum = md5.Sum(body)
+		input.ContentMD5 = aws.String(base64.StdEncoding.EncodeToString(checksum[:]))
+	}
+	finishPut := b.recentPuts.BeginPut(key, len(body), ifNoneMatch != nil)
+	output, err := b.client.PutObject(ctx, input, options...)
 	if err != nil {
 		return err
 	}
 	// The response may come from a gateway that stored nothing. The development store of release 0.2 sends no ETag either.
-	if !isPutResponse(output, checksum) && !b.hasObject(ctx, key, body) {
+	isChecksumEchoed := input.ChecksumCRC32 != nil && *input.ChecksumCRC32 == aws.ToString(output.ChecksumCRC32)
+	if !isChecksumEchoed && !isPutResponse(output, checksum) && !b.hasObject(ctx, key, body) {
 		return errors.Join(errors.New("response lacks the object's ETag, and a read does not confirm the object"), ctx.Err())
 	}
 	if date, hasDate := awsmiddleware.GetServerTime(output.ResultMetadata); hasDate {

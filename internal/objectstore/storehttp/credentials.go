@@ -53,11 +53,25 @@ func NewCredentialCache[Credential any](ctx context.Context, logger *slog.Logger
 	}
 }
 
+// NewLazyCredentialCache leaves the first load to GetUnexpired, which its caller must use instead of Get.
+func NewLazyCredentialCache[Credential any](logger *slog.Logger, load LoadFunc[Credential]) *CredentialCache[Credential] {
+	return &CredentialCache[Credential]{load: load, logger: logger, expiry: time.Now(), renewalTime: time.Now()}
+}
+
 // Get returns the current credential. It waits only for the first attempt to renew an expired one.
-func (c *CredentialCache[Credential]) Get(ctx context.Context) (credential Credential, err error) {
+func (c *CredentialCache[Credential]) Get(ctx context.Context) (Credential, error) {
+	return c.getCredential(ctx, false)
+}
+
+// GetUnexpired is Get for a credential whose expiry is certain. Once that has passed, it waits for any running load, and returns the last one's error.
+func (c *CredentialCache[Credential]) GetUnexpired(ctx context.Context) (Credential, error) {
+	return c.getCredential(ctx, true)
+}
+
+func (c *CredentialCache[Credential]) getCredential(ctx context.Context, isExpiryCertain bool) (credential Credential, err error) {
 	c.mutex.Lock()
 	c.startDueLoad(ctx)
-	if loaded := c.loaded; loaded != nil && c.loadErr == nil && hasPassed(c.expiry) {
+	if loaded := c.loaded; loaded != nil && (c.loadErr == nil || isExpiryCertain) && hasPassed(c.expiry) {
 		c.mutex.Unlock()
 		select {
 		case <-loaded:
@@ -67,6 +81,9 @@ func (c *CredentialCache[Credential]) Get(ctx context.Context) (credential Crede
 		c.mutex.Lock()
 	}
 	defer c.mutex.Unlock()
+	if isExpiryCertain && hasPassed(c.expiry) {
+		return c.credential, c.loadErr
+	}
 	return c.credential, nil
 }
 

@@ -16,14 +16,15 @@ type Operation string
 
 // The operations. OperationGet includes ranged reads.
 const (
-	OperationGet          Operation = "get"
-	OperationPut          Operation = "put"
-	OperationCreate       Operation = "create"
-	OperationCopy         Operation = "copy"
-	OperationList         Operation = "list"
-	OperationDelete       Operation = "delete"
-	OperationGetSettings  Operation = "get_settings"
-	OperationCreateBucket Operation = "create_bucket"
+	OperationGet           Operation = "get"
+	OperationPut           Operation = "put"
+	OperationCreate        Operation = "create"
+	OperationCopy          Operation = "copy"
+	OperationList          Operation = "list"
+	OperationDelete        Operation = "delete"
+	OperationGetSettings   Operation = "get_settings"
+	OperationCreateBucket  Operation = "create_bucket"
+	OperationCreateSession Operation = "create_session"
 )
 
 // Meter counts and times the requests of one back end.

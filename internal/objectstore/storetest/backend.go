@@ -30,6 +30,10 @@ type Server struct {
 	CreatesBucketOnWrite bool
 	// HidesLifecycle is set if the provider's storage API has no request for lifecycle rules.
 	HidesLifecycle bool
+	// HasNoSettings is set if CheckSettings needs no request.
+	HasNoSettings bool
+	// IsAuthentication, unless nil, selects the requests for credentials, which each gateway forwards unchanged.
+	IsAuthentication func(*http.Request) bool
 	// LacksCopy is set if the server does not implement its provider's copy.
 	LacksCopy bool
 }
@@ -102,7 +106,7 @@ func (f backendFixture) checkMissingBucket(t *testing.T) {
 		assertNoAnswer(t, err, name)
 	}
 	require.NoError(t, backend.CreateBucket(t.Context()))
-	assert.ErrorIs(t, getError(backend.Get(t.Context(), "key")), objectstore.ErrNotFound)
+	assert.ErrorIs(t, getError(f.openBackend(t, backend.Location().String()).Get(t.Context(), "key")), objectstore.ErrNotFound)
 }
 
 // checkOpenParent covers what the refusal of a nested prefix needs.

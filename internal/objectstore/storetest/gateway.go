@@ -27,7 +27,13 @@ func (f backendFixture) openThroughGateway(t *testing.T, handle func(writer http
 	target, err := url.Parse(f.server.Endpoint)
 	require.NoError(t, err)
 	forwarder := httputil.NewSingleHostReverseProxy(target) // It keeps the Host header, which may be signed.
-	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { handle(writer, request, forwarder) }))
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if f.server.IsAuthentication != nil && f.server.IsAuthentication(request) {
+			forwarder.ServeHTTP(writer, request)
+		} else {
+			handle(writer, request, forwarder)
+		}
+	}))
 	t.Cleanup(gateway.Close)
 	return f.server.Open(t, gateway.URL, f.storeURL)
 }
@@ -47,7 +53,9 @@ func (f backendFixture) checkForeignError(t *testing.T) {
 		})
 		requests := listRequests(backend)
 		requests["CheckDurability"], requests["CheckLifecycle"] = backend.CheckDurability, backend.CheckLifecycle
-		requests["CheckSettings"] = func(ctx context.Context) error { return getError(backend.CheckSettings(ctx)) }
+		if !f.server.HasNoSettings {
+			requests["CheckSettings"] = func(ctx context.Context) error { return getError(backend.CheckSettings(ctx)) }
+		}
 		for name, send := range requests {
 			label, err := fmt.Sprintf("%s with status %d", name, status), send(t.Context())
 			assertNoAnswer(t, err, label)

@@ -7,9 +7,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -44,6 +46,7 @@ var StoreChecks = map[string]func(Subject, require.TestingT){
 	"CreateRace":    Subject.checkCreateRace,
 	"ListOrder":     Subject.checkListOrder,
 	"ListAfter":     Subject.checkListAfter,
+	"ListNumbers":   Subject.checkListNumbers,
 	"ListPages":     Subject.checkListPages,
 	"Delete":        Subject.checkDelete,
 	"Cancellation":  Subject.checkCancellation,
@@ -216,6 +219,26 @@ func (s Subject) checkListAfter(t require.TestingT) {
 		assert.Equal(t, expected, s.listKeys(t, "d/", afterKey, 0), "after %s", afterKey)
 		assert.Equal(t, expected[:min(1, len(expected))], s.listKeys(t, "d/", afterKey, 1), "after %s", afterKey)
 	}
+}
+
+// checkListNumbers mixes the keys of log entries, which a back end may store under other names, with similar ones.
+func (s Subject) checkListNumbers(t require.TestingT) {
+	keys := []string{"log/00000000000000", "log/00000000000000001x", "log/00000000000000001/0", "log/000000000000000010000", "log/1"}
+	for _, position := range []uint64{1, 999, 1000, 1001, 999_999, 1_000_000, 5_002_003, math.MaxUint64} {
+		keys = append(keys, fmt.Sprintf("log/%020d", position))
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		require.NoError(t, s.Create(s.Context, key, []byte(key)))
+	}
+	for index, key := range keys {
+		s.requireBody(t, key, []byte(key))
+		assert.Equal(t, keys[index+1:min(index+3, len(keys))], s.listKeys(t, "log/", key, 2), "after %s", key)
+		prefix := key[:len(key)-1]
+		assert.Equal(t, slices.DeleteFunc(slices.Clone(keys), func(other string) bool { return !strings.HasPrefix(other, prefix) }), s.listKeys(t, prefix, "", 0), "prefix %s", prefix)
+	}
+	require.NoError(t, s.Delete(s.Context, keys...))
+	assert.Empty(t, s.listKeys(t, "", "", 0))
 }
 
 func (s Subject) checkListPages(t require.TestingT) {

@@ -18,7 +18,9 @@ import (
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/history"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
@@ -37,8 +39,9 @@ const (
 
 // Config connects an Archive to one generation of a member.
 type Config struct {
-	Store   objectstore.Backend
-	Machine *state.Machine
+	Store         objectstore.Backend
+	OpenLogBucket mirror.Opener
+	Machine       *state.Machine
 	// Directory is for replays alone. It need not exist.
 	Directory string
 	// CheckReplay returns why the member cannot afford a replay that takes byteCount more of its disk.
@@ -62,9 +65,9 @@ type Archive struct {
 // New starts no task.
 func New(config Config) *Archive {
 	a := &Archive{config: config, store: newPacedStore(config.Store, config.IsBusy)}
-	a.status.IsAnswering, a.status.Prices = config.IsAnswering, inspect.GetListPrices(config.Store.Location().Scheme)
+	a.status.IsAnswering, a.status.Prices = config.IsAnswering, pricing.GetListPrices(config.Store.Location().Scheme)
 	a.status.OpenSource = func(ctx context.Context) (*replay.Source, error) {
-		return replay.OpenSource(ctx, config.Store, config.Store, slog.New(slog.DiscardHandler))
+		return replay.OpenSource(ctx, config.Store, config.Store, mirror.Options{OpenBucket: config.OpenLogBucket}, slog.New(slog.DiscardHandler))
 	}
 	return a
 }
@@ -108,7 +111,7 @@ func (e codedError) GRPCStatus() *status.Status { return status.New(e.code, "tai
 // runWithSource passes what the source logs to notify, unless that is nil.
 func (a *Archive) runWithSource(ctx context.Context, notify func(*adminpb.Notice), run func(context.Context, *replay.Source) error) error {
 	return a.runCall(ctx, func(ctx context.Context) error {
-		source, err := replay.OpenSource(ctx, a.store, a.config.Store, newNoticeLogger(notify))
+		source, err := replay.OpenSource(ctx, a.store, a.config.Store, mirror.Options{OpenBucket: a.openPacedLogBucket}, newNoticeLogger(notify))
 		if err != nil {
 			return err
 		}

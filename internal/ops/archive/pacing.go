@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -108,4 +109,22 @@ func (s *pacedStore) ListAfter(ctx context.Context, prefix, afterKey string, lim
 		return 0, err
 	})
 	return objects, err
+}
+
+// pacedLogBucket paces only the reads of entries, because a delayed read of its marker would pass for an outage.
+type pacedLogBucket struct {
+	mirror.Bucket
+	pacer *pacedStore
+}
+
+func (a *Archive) openPacedLogBucket(ctx context.Context, storeURL string) (mirror.Bucket, error) {
+	bucket, err := a.config.OpenLogBucket(ctx, storeURL)
+	return pacedLogBucket{bucket, a.store}, err
+}
+
+func (b pacedLogBucket) Get(ctx context.Context, key string) ([]byte, error) {
+	if !strings.HasPrefix(key, "log/") {
+		return b.Bucket.Get(ctx, key)
+	}
+	return b.pacer.readBody(ctx, key, func() ([]byte, error) { return b.Bucket.Get(ctx, key) })
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
@@ -25,7 +26,7 @@ const (
 // LiveStatus is ReadStatus for a member, whose requests to the store do not grow with the number of its callers. It is safe for concurrent use.
 type LiveStatus struct {
 	OpenSource func(context.Context) (*replay.Source, error)
-	Prices     Prices
+	Prices     pricing.Prices
 	// IsAnswering reports whether a member runs, and can be reached.
 	IsAnswering func(context.Context, registry.Member) bool
 
@@ -77,6 +78,14 @@ func (l *LiveStatus) updateSurvey(ctx context.Context) (err error) {
 			l.survey, err = l.bucket.takeSurvey(ctx)
 		}
 		return err
+	}
+	if l.bucket.Identity.Log.IsSeparate() { // Such a source ends with the context of the call that opened it.
+		if l.bucket.Source, err = l.OpenSource(ctx); err != nil {
+			return err
+		}
+		if l.survey.status.LogStores, err = l.bucket.describeLogStores(ctx); err != nil {
+			return err
+		}
 	}
 	if l.survey.records, err = l.bucket.readOwnRecords(ctx); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
@@ -25,8 +26,8 @@ type Status struct {
 	Requests    RequestStatus            `json:"requests"`
 	Transfer    TransferStatus           `json:"transfer"`
 	// DollarsPerMonth is the sum for requests, storage and transfer.
-	DollarsPerMonth float64 `json:"dollars_per_month"`
-	Prices          Prices  `json:"prices"`
+	DollarsPerMonth float64        `json:"dollars_per_month"`
+	Prices          pricing.Prices `json:"prices"`
 	// Space is nil until a member has served.
 	Space *registry.Space `json:"space,omitempty"`
 	// Stops are the reports of members that found the store contradicting itself.
@@ -35,6 +36,8 @@ type Status struct {
 	// Upgrade is nil unless a member has a newer feature version than the cluster.
 	Upgrade *PendingUpgrade `json:"pending_upgrade,omitempty"`
 	Move    *MoveStatus     `json:"move,omitempty"`
+	// LogStores is nil if the log is in the cluster's own prefix.
+	LogStores *LogStoreStatus `json:"log_stores,omitempty"`
 	// ServingByZone counts the serving members of each zone.
 	ServingByZone map[string]int `json:"serving_by_zone"`
 }
@@ -94,7 +97,7 @@ type TransferStatus struct {
 }
 
 // ReadStatus works whether or not any member runs.
-func (b *Bucket) ReadStatus(ctx context.Context, prices Prices) (Status, error) {
+func (b *Bucket) ReadStatus(ctx context.Context, prices pricing.Prices) (Status, error) {
 	taken, err := b.takeSurvey(ctx)
 	return taken.buildStatus(taken.status.Time, prices, nil), err
 }
@@ -141,6 +144,10 @@ func (b *Bucket) takeSurveyOnce(ctx context.Context) (_ survey, err error) {
 		return b.describeWindow(groupContext, &status, inventory)
 	})
 	group.Go(func() (err error) {
+		status.LogStores, err = b.describeLogStores(groupContext)
+		return err
+	})
+	group.Go(func() (err error) {
 		status.Stops, err = b.findStops(groupContext)
 		return err
 	})
@@ -152,9 +159,12 @@ func (b *Bucket) takeSurveyOnce(ctx context.Context) (_ survey, err error) {
 }
 
 // buildStatus does not modify s.
-func (s survey) buildStatus(now time.Time, prices Prices, unreachableIDs []uint64) Status {
+func (s survey) buildStatus(now time.Time, prices pricing.Prices, unreachableIDs []uint64) Status {
 	status := s.status
 	status.Time, status.Members, status.ServingByZone = now, []MemberStatus{}, map[string]int{}
+	if status.LogStores != nil {
+		status.LogStores = new(*status.LogStores)
+	}
 	status.summarizeLog(s.objects)
 	status.Recovery.Bytes += status.Log.Bytes
 	status.Space, status.MissingLinks = selectSpace(s.records), findMissingLinks(s.records, now)
@@ -206,6 +216,9 @@ func (s *Status) addMember(record registry.Record, objects []logstore.ObjectInfo
 		s.Requests.PutsPerSecond += record.Statistics[registry.PutRateStatistic]
 		s.Requests.GetsPerSecond += record.Statistics[registry.GetRateStatistic]
 		s.Transfer.BytesPerSecond += record.Statistics[registry.CrossZoneRateStatistic]
+		if s.LogStores != nil {
+			s.LogStores.addRequests(record)
+		}
 	}
 	member.Lag = tail - min(tail, record.AppliedPosition)
 	if member.State == "serving" {

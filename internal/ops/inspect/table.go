@@ -38,6 +38,7 @@ func (s Status) WriteTable(output io.Writer) error {
 	if s.Move != nil {
 		fmt.Fprintf(table, "\nMove\t%s", s.Move)
 	}
+	s.writeLogStores(table)
 	writeMissingLinks(table, s.MissingLinks)
 	writePendingUpgrade(table, s.Upgrade)
 	for _, m := range s.Members {

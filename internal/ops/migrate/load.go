@@ -32,6 +32,8 @@ const (
 type Options struct {
 	// Store has answered a request, so that its time is known.
 	Store objectstore.Backend
+	// LogStores is empty if the log will be in Store.
+	LogStores []objectstore.Backend
 	// Identity is that of the new cluster.
 	Identity cluster.Identity
 	// Directory is empty, and has room for the data.

@@ -106,7 +106,12 @@ func (s *reservedStore) isSharedKey(key string) bool {
 func (s *reservedStore) activatePrefix(ctx context.Context, options Options) error {
 	identity := options.Identity
 	identity.IsSeeded = true
-	err := s.reservation.Activate(ctx, identity)
+	// The markers come last, because a failed load could not remove them safely.
+	var err error
+	if identity.Log, err = cluster.CreateLogLayout(ctx, options.Store, options.LogStores, identity.ClusterID); err != nil {
+		return err
+	}
+	err = s.reservation.Activate(ctx, identity)
 	if err != nil && !errors.Is(err, cluster.ErrReservationLost) {
 		return fmt.Errorf("activate the prefix, with an unknown outcome (the cluster is complete if `tailrace status` shows cluster %x): %w", identity.ClusterID, err)
 	}

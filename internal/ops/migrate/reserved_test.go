@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
@@ -137,7 +138,7 @@ func TestDelayedMarkerOfLoadDoesNotRetireInitializedCluster(t *testing.T) {
 }
 
 func openSource(t *testing.T, bucket objectstore.Backend) *replay.Source {
-	return testassert.RequireOK(replay.OpenSource(t.Context(), bucket, bucket, slog.New(slog.DiscardHandler)))(t)
+	return testassert.RequireOK(replay.OpenSource(t.Context(), bucket, bucket, mirror.Options{}, slog.New(slog.DiscardHandler)))(t)
 }
 
 func openState(t *testing.T, bucket objectstore.Backend) (*replay.State, error) {

@@ -11,6 +11,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -51,8 +53,12 @@ var errDamagedSource = errors.New("the source is damaged (run `tailrace verify` 
 // Config names the two prefixes of a move.
 type Config struct {
 	Source, Target objectstore.Backend
-	Durability     cluster.DurabilityPolicy
-	Logger         *slog.Logger
+	// LogStores are those of the target. Without them, its log is in Target.
+	LogStores []objectstore.Backend
+	// OpenSourceLog and OpenTargetLog have the settings of Source and of Target.
+	OpenSourceLog, OpenTargetLog mirror.Opener
+	Durability                   cluster.DurabilityPolicy
+	Logger                       *slog.Logger
 }
 
 // Plan is a move whose source and target have passed their checks.
@@ -61,19 +67,27 @@ type Plan struct {
 	// Source is the cluster as it was at the time of the checks.
 	Source *replay.Source
 	// origin is the zero value until the target is activated.
-	origin   cluster.Origin
+	origin cluster.Origin
+	// layout is that of the target while the log is copied.
+	layout   cluster.LogLayout
 	progress progress
 }
 
 // NewPlan checks the source and tests the target. It leaves no object in either.
 func NewPlan(ctx context.Context, config Config) (*Plan, error) {
-	source, err := replay.OpenSource(ctx, config.Source, config.Source, config.Logger)
+	source, err := replay.OpenSource(ctx, config.Source, config.Source, mirror.Options{OpenBucket: config.OpenSourceLog}, config.Logger)
+	if err == nil {
+		err = source.Identity.Log.CheckStoreURL(config.Source.Location())
+	}
 	if err != nil {
 		return nil, addLocation(config.Source, err)
 	}
 	p := &Plan{config: config, Source: source}
 	if err := p.loadOutcome(ctx); err != nil || p.IsComplete() {
 		return p, err
+	}
+	if source.LogLoss != nil {
+		return nil, fmt.Errorf("%w: %w", errDamagedSource, source.LogLoss)
 	}
 	if source.Move.ID != 0 {
 		return p, nil // The checks have passed before, and writes may be waiting.
@@ -86,6 +100,9 @@ func NewPlan(ctx context.Context, config Config) (*Plan, error) {
 	}
 	if _, _, err = cluster.FindMoveReservation(ctx, config.Target, source.Identity.ClusterID, config.Source.Location().String()); err == nil {
 		err = cluster.CheckStore(ctx, config.Target, config.Durability, config.Logger)
+	}
+	if err == nil {
+		err = cluster.CheckLogStores(ctx, config.Target, config.LogStores, config.Durability, config.Logger)
 	}
 	if err == nil {
 		err = objectstore.CheckClock(config.Target)
@@ -169,8 +186,18 @@ func (p *Plan) runSteps(ctx context.Context) error {
 	if err != nil {
 		return addLocation(target, err)
 	}
+	// The seals may need a route or a survivor, which the checks alone must not create.
+	p.Source.LogStore = logstore.Open(ctx, p.Source.Store, identity, mirror.Options{OpenBucket: p.config.OpenSourceLog, Role: mirror.RoleWriter})
+	if p.layout, err = p.decideLayout(ctx); err != nil {
+		return addLocation(target, err)
+	}
+	identity.Log = p.layout
 	targetStore := retry.Store{Scheduler: scheduler.System{}, Store: target, Clock: target, Logger: p.config.Logger, Timeout: requestTimeout}
-	log := &logCopier{source: p.Source, target: logstore.New(targetStore, identity), targetStore: targetStore, progress: &p.progress}
+	targetLog := logstore.Open(ctx, targetStore, identity, mirror.Options{OpenBucket: p.config.OpenTargetLog, Role: mirror.RoleWriter})
+	if err := cmp.Or(p.Source.LogStore.WaitForLogBuckets(ctx), targetLog.WaitForLogBuckets(ctx)); err != nil {
+		return err
+	}
+	log := &logCopier{source: p.Source, target: targetLog, targetStore: targetStore, progress: &p.progress}
 	if err := log.skipCopied(ctx); err != nil {
 		return err
 	}
@@ -297,6 +324,9 @@ func (p *Plan) cutOver(ctx context.Context, move cluster.Move, reservation clust
 	}
 	if identity.ClusterID != move.ClusterID {
 		return fmt.Errorf("%s of the source names cluster %x, expected %x", cluster.IdentityKey, identity.ClusterID, move.ClusterID)
+	}
+	if identity.Log = p.layout; identity.Log.IsSeparate() {
+		identity.Log.LastInitialSegment = log.nextPosition / identity.SegmentSize
 	}
 	identity.Origin = cluster.Origin{MoveID: move.ID, SealPosition: log.nextPosition, TargetURL: move.TargetURL}
 	if err := reservation.Activate(ctx, identity); err != nil {

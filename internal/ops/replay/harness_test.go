@@ -19,6 +19,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 	"github.com/nilvane/tailrace/internal/replica"
@@ -58,7 +59,7 @@ func newFixture(t *testing.T, settings command.Settings) *fixture {
 	identity := testassert.RequireOK(cluster.NewIdentity(segmentSize))(t)
 	identity.InitialSettings = settings
 	require.NoError(t, cluster.Initialize(t.Context(), f.bucket, identity))
-	f.Source = testassert.RequireOK(replay.OpenSource(t.Context(), f.bucket, f.bucket, logger))(t)
+	f.Source = testassert.RequireOK(replay.OpenSource(t.Context(), f.bucket, f.bucket, mirror.Options{}, logger))(t)
 	f.reference = testassert.RequireOK(state.Open(state.Options{
 		ClusterID: identity.ClusterID, InitialSettings: settings, Directory: t.TempDir(), CacheSize: 16 << 20,
 	}))(t)

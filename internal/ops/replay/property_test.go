@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/keyrange"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/ops/history"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -164,7 +165,7 @@ func TestRestoreAtRevisionEqualsReadAtRevision(t *testing.T) {
 			identity := testassert.RequireOK(cluster.NewIdentity(segmentSize))(t)
 			testassert.RequireOK(migrate.Load(t.Context(), migrate.Options{Store: target, Identity: identity, Directory: t.TempDir(), Logger: logger}, contents))(t)
 		})
-		requireContents(t, testassert.RequireOK(replay.OpenSource(t.Context(), target, target, logger))(t), replay.Point{}, h.reads[revision], nil)
+		requireContents(t, testassert.RequireOK(replay.OpenSource(t.Context(), target, target, mirror.Options{}, logger))(t), replay.Point{}, h.reads[revision], nil)
 	})
 }
 

@@ -31,14 +31,20 @@ func (s *Source) getLastPosition() uint64 {
 
 // CheckUnsealed is for a tool that needs the cluster's newest writes.
 func (s *Source) CheckUnsealed() error {
+	if s.LogLoss != nil {
+		return s.LogLoss
+	}
 	if s.SealPosition != 0 {
 		return fmt.Errorf("the cluster has moved to %q (use that as --store)", s.Move.TargetURL)
 	}
 	return nil
 }
 
-// checkSeal returns a *GapError if s, the state at point, has ended at a seal, beyond which point may lie.
+// checkSeal returns a *GapError if s, the state at point, has ended at a seal or a lost log, beyond which point may lie.
 func (s *State) checkSeal(point Point) error {
+	if s.source.LogLoss != nil && point.Revision != s.Revision() {
+		return &GapError{Position: s.Position() + 1, Revision: s.Revision(), Time: s.GetTime(), Description: "and any later entries are in log stores that are emptied or unreachable"}
+	}
 	if s.Position() != s.source.getLastPosition() || point.Revision == s.Revision() {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/audit"
@@ -26,6 +28,8 @@ const (
 	requestTimeout = 10 * time.Second
 	// finalFailureCount failed reads of one object take about two minutes. A tool without a fallback then ends with retry.ErrUnreadable.
 	finalFailureCount = 64
+	// logStoreTimeout bounds the wait for the end of a separate log, whose zone may never return.
+	logStoreTimeout = 30 * time.Second
 )
 
 // Source is the prefix of one cluster, or a copy of it.
@@ -38,11 +42,13 @@ type Source struct {
 	Move cluster.Move
 	// SealPosition, unless it is 0, ends the log. No method shows an object at or above it.
 	SealPosition uint64
-	Limits       Limits
+	// LogLoss is nil unless the log stores with the end of the log are emptied or unreachable. LogStore is then empty.
+	LogLoss error
+	Limits  Limits
 }
 
-// OpenSource reads the cluster's identity, and finds the seal if the log has one.
-func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.Clock, logger *slog.Logger) (*Source, error) {
+// OpenSource reads the cluster's identity, and finds the seal if the log has one. A separate log needs logOptions, and is usable until ctx ends.
+func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.Clock, logOptions mirror.Options, logger *slog.Logger) (*Source, error) {
 	identity, err := cluster.Load(ctx, store)
 	if err == nil {
 		err = objectstore.CheckClock(clock)
@@ -53,7 +59,19 @@ func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.
 	bucket := retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: clock, Logger: logger, Timeout: requestTimeout}
 	source := &Source{
 		Identity: identity, Repository: checkpoint.NewRepository(scheduler.System{}, store, clock, identity.ClusterID, logger),
-		Store: bucket, LogStore: logstore.New(bucket, identity),
+		Store: bucket, LogStore: logstore.Open(ctx, bucket, identity, logOptions),
+	}
+	waitContext, cancel := context.WithTimeout(ctx, logStoreTimeout)
+	defer cancel()
+	if err := source.LogStore.WaitForLogBuckets(waitContext); ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if err != nil {
+		if !errors.As(err, new(*objectstore.ContradictionError)) {
+			err = fmt.Errorf("the log stores with the end of the log have been unreachable for %v: %w", logStoreTimeout, err)
+		}
+		logger.Warn("only checkpoints can be read", "error", err)
+		identity.Log = cluster.LogLayout{}
+		source.LogStore, source.LogLoss = logstore.New(bucket, identity), err
 	}
 	return source, source.findSeal(ctx)
 }

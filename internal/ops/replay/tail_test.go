@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -137,7 +138,7 @@ func TestEmptyListingsOfTruncatedLogAreNotItsEnd(t *testing.T) {
 	replayed := testassert.RequireOK(f.Open(ctx, t.TempDir(), replay.Point{}))(t)
 	defer replayed.Close()
 	f.appendPuts(3)
-	*f.Source = *testassert.RequireOK(replay.OpenSource(ctx, unlistedStore{f.bucket}, f.bucket, logger))(t)
+	*f.Source = *testassert.RequireOK(replay.OpenSource(ctx, unlistedStore{f.bucket}, f.bucket, mirror.Options{}, logger))(t)
 	assert.ErrorContains(t, replayed.Advance(ctx, replay.Point{}, nil), "omit "+logformat.FormatKey(segmentSize+3))
 	_, err := f.replayTo(replay.Point{})
 	assert.Error(t, err, "restore")

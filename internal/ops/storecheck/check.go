@@ -11,11 +11,14 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
-	"github.com/nilvane/tailrace/internal/ops/inspect"
 )
 
 const cleanUpTimeout = time.Minute
+
+const zonalNote = "the bucket lies in one zone, so it needs a second --log-store in another zone; " +
+	"a write then takes one PUT in each, and the estimates are those of this bucket alone, without the charge for each GiB"
 
 // racerCounts are the numbers of simultaneous create-only PUTs of one key that are measured.
 var racerCounts = []int{1, 2, 3, 5}
@@ -24,7 +27,7 @@ var racerCounts = []int{1, 2, 3, 5}
 type Options struct {
 	// RoundCount keys are written with each number of racers.
 	RoundCount int
-	Prices     inspect.Prices
+	Prices     pricing.Prices
 	Durability cluster.DurabilityPolicy
 	Logger     *slog.Logger
 }
@@ -66,7 +69,9 @@ func Run(ctx context.Context, store objectstore.Backend, options Options) (repor
 	if err != nil {
 		return Report{}, err
 	}
-	report.addFindings(findings)
+	if report.addFindings(findings); store.Capabilities().Zone != "" {
+		report.Notes = append(report.Notes, zonalNote)
+	}
 	report.IsSafe = len(report.Problems) == 0
 	return report, nil
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/ops/inspect"
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
 )
 
 // putBudgets are the values of --put-budget that get an estimate.
@@ -98,7 +98,7 @@ type Estimate struct {
 	DollarsPerMonth float64 `json:"dollars_per_month"`
 }
 
-func estimateWrites(races []Race, prices inspect.Prices) (estimates []Estimate) {
+func estimateWrites(races []Race, prices pricing.Prices) (estimates []Estimate) {
 	for _, budget := range putBudgets {
 		best := Estimate{PutBudget: budget, DollarsPerMonth: prices.ComputeMonthlyCost(putsPerBudget*float64(budget), getsPerBudget*float64(budget))}
 		for _, race := range races {

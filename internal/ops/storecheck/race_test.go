@@ -11,8 +11,8 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/pricing"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
-	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
@@ -61,7 +61,7 @@ func TestEstimateRacesOnlyWhereItPays(t *testing.T) {
 	estimates := estimateWrites([]Race{
 		{RacerCount: 1, winnerLatencies: []time.Duration{50 * time.Millisecond, 80 * time.Millisecond}},
 		{RacerCount: 5, winnerLatencies: []time.Duration{50 * time.Millisecond}},
-	}, inspect.Prices{})
+	}, pricing.Prices{})
 	require.Equal(t, 1, estimates[0].RacerCount)
 	require.Equal(t, 5, estimates[3].RacerCount)
 	// Five racers at 940 PUT/s open a position every 5.3 ms.
@@ -76,7 +76,7 @@ func TestEstimateUsesOneRacerWhereMembersDo(t *testing.T) {
 		"lock wait": {ExistsCount: 4, Winner: Latency{50, 50}, Loser: Latency{2000, 2000}},
 	} {
 		race.RacerCount, race.winnerLatencies = 5, []time.Duration{50 * time.Millisecond}
-		for _, estimate := range estimateWrites([]Race{single, race}, inspect.Prices{}) {
+		for _, estimate := range estimateWrites([]Race{single, race}, pricing.Prices{}) {
 			require.Equal(t, 1, estimate.RacerCount, name)
 		}
 	}

@@ -120,7 +120,7 @@ func (c *forkCheck) lacksLastEntry(ctx context.Context) (bool, error) {
 		return false, ctx.Err()
 	}
 	// A late PUT may have written the position again after its truncation.
-	isRetired, err := c.logStore.IsRetired(ctx, object.Entry.Position)
+	isRetired, err := c.logStore.MayBeRemoved(ctx, object.Entry.Position)
 	return err == nil && !isRetired, retry.IgnoreUnreadable(err)
 }
 

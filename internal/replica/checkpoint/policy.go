@@ -27,8 +27,10 @@ const (
 	DefaultInterval   = 10 * time.Minute
 	DefaultLogBytes   = 256 << 20
 	DefaultLogEntries = 4096
-	DefaultUploadRate = 512 << 20
-	DefaultChunkSize  = 2 << 20
+	// DefaultSeparateLogEntries is for a log in its own, faster stores, which has several times as many entries and replays them sooner.
+	DefaultSeparateLogEntries = 4 * DefaultLogEntries
+	DefaultUploadRate         = 512 << 20
+	DefaultChunkSize          = 2 << 20
 )
 
 // An upload exceeds nominalUploadRate only to finish within targetUploadTime.

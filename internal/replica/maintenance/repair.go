@@ -145,6 +145,9 @@ func (r *Repairer) RunBucketScans(ctx context.Context, log checkpoint.Log, isRes
 	interval := min(max(r.config.LogRetention, minimumScanInterval), maximumScanInterval)
 	nextScanTime, reportTimes := r.config.Scheduler.Now()+interval, map[uint64]time.Time{}
 	for r.config.Scheduler.Sleep(ctx, audit.ReportPollInterval) == nil {
+		if boundary := r.config.LogStore.GetBoundary(); r.GetDamagedPosition() < boundary && boundary <= r.config.Machine.Position() {
+			r.requestCheckpoints(boundary) // The entries below it may have no mirror, or be in a bucket that the operator is about to delete.
+		}
 		var reportedPositions []uint64
 		now := r.config.Clock.EstimateTime()
 		for _, record := range r.config.Registry.GetRecords() {

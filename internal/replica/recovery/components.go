@@ -36,6 +36,9 @@ func (m *Manager) openState(ctx context.Context) error {
 		Scheduler: m.config.Scheduler, Logger: m.config.Logger, Identity: m.config.Identity, State: m.config.State, LogStore: m.logStore,
 		Source: source, Directory: m.directory, Applied: m.applied, Auditor: m.auditor, UpdateProgress: m.updateProgress,
 	})
+	if err := m.logStore.WaitForLogBuckets(ctx); err != nil {
+		return err
+	}
 	return restore.Open(ctx, m.database, restore.OpenOptions{
 		Store: m.store, MemberID: m.config.MemberID, Reports: m.reports, DeleteStrayRecords: m.newStrayRecordCleaner().DeleteStrayRecords,
 	})

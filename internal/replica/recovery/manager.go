@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -51,6 +52,8 @@ type Config struct {
 	Logger    *slog.Logger
 	Identity  cluster.Identity
 	MemberID  uint64
+	// OpenLogBucket is required if Identity.Log is separate.
+	OpenLogBucket mirror.Opener
 	// Registry must be running.
 	Registry *registry.Registry
 	// IsOnOtherPrefix, if set, reports whether member was shown to use a copy of this prefix, or its original.
@@ -75,15 +78,16 @@ type Replica interface {
 
 // Manager connects the components that serve one open state, from Open to Close.
 type Manager struct {
-	config     Config
-	logStore   *logstore.Store
-	store      retry.Store
-	applied    *datadir.AppliedEntries
-	repository *checkpoint.Repository
-	directory  *datadir.Directory
-	pins       *retention.Pins
-	machine    *state.Machine
-	history    *checkpoint.History
+	config        Config
+	logStore      *logstore.Store
+	closeLogStore context.CancelFunc
+	store         retry.Store
+	applied       *datadir.AppliedEntries
+	repository    *checkpoint.Repository
+	directory     *datadir.Directory
+	pins          *retention.Pins
+	machine       *state.Machine
+	history       *checkpoint.History
 
 	database  *restore.Database
 	auditor   *audit.Auditor
@@ -108,15 +112,24 @@ type Manager struct {
 // necessary or faster. It waits out store outages and a full disk.
 func Open(ctx context.Context, config Config) (*Manager, error) {
 	config.LogRetention = cmp.Or(config.LogRetention, retention.DefaultLogRetention)
+	if config.Identity.Log.IsSeparate() {
+		config.Checkpoints.LogEntries = cmp.Or(config.Checkpoints.LogEntries, checkpoint.DefaultSeparateLogEntries)
+	}
 	directory, err := datadir.Lock(config.State.FS, config.State.Directory)
 	if err != nil {
 		return nil, err
 	}
-	logStore := logstore.New(retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: requestTimeout}, config.Identity)
+	logStoreContext, closeLogStore := config.Scheduler.WithCancel(context.Background())
+	logStore := logstore.Open(logStoreContext, retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: requestTimeout},
+		config.Identity, mirror.Options{
+			OpenBucket: config.OpenLogBucket, Role: mirror.RoleMember, CountMembers: func() int { return len(config.Registry.GetLiveMembers()) },
+			HasTwoCheckpointsFrom: checkpoint.NewRepository(config.Scheduler, config.Store, config.Clock, config.Identity.ClusterID, config.Logger).HasTwoCheckpointsFrom,
+		})
 	config.Store = logStore.GuardMutations(config.Store)
 	m := &Manager{
 		config:             config,
 		logStore:           logStore,
+		closeLogStore:      closeLogStore,
 		store:              retry.Store{Scheduler: config.Scheduler, Store: config.Store, Clock: config.Clock, Logger: config.Logger, Timeout: requestTimeout},
 		repository:         checkpoint.NewRepository(config.Scheduler, config.Store, config.Clock, config.Identity.ClusterID, config.Logger),
 		directory:          directory,
@@ -356,6 +369,7 @@ func (m *Manager) classifyContradiction(cause error) *datadir.StopError {
 
 // closeState also corrects the position in the stop's message to the one that is on disk.
 func (m *Manager) closeState() {
+	defer m.closeLogStore()
 	m.database.Close()
 	if m.stop != nil {
 		m.stop.Position = m.directory.ReadStoredPosition()

@@ -36,6 +36,9 @@ const (
 	PutRateStatistic       = "store_puts_per_second"
 	GetRateStatistic       = "store_gets_per_second"
 	CrossZoneRateStatistic = "peer_cross_zone_bytes_per_second"
+	LogPutRateStatistic    = "log_store_puts_per_second"
+	LogGetRateStatistic    = "log_store_gets_per_second"
+	LogCostRateStatistic   = "log_store_dollars_per_second"
 )
 
 // The keys in Record.Statistics of what remains of the download of a partial state.

@@ -95,6 +95,9 @@ func (b *BacklogMonitor) isRestoreFaster(ctx context.Context, position uint64) (
 	if err != nil || len(ids) == 0 || position == 0 {
 		return len(ids) > 0, err
 	}
+	if isDispensable, err := b.config.LogStore.IsDispensable(ctx, position+1); err != nil || isDispensable {
+		return isDispensable, err
+	}
 	newest, err := b.config.Source.ReadManifest(ctx, ids[0])
 	if errors.Is(err, checkpoint.ErrDamaged) || errors.Is(err, retry.ErrUnreadable) {
 		return false, nil

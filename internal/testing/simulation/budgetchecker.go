@@ -26,6 +26,8 @@ type budgetChecker struct {
 	puts, gets requestWindow
 	// readKeys exempts a replica's first GET of each position, since replay is as fast as the store allows.
 	readKeys map[readKey]bool
+	// getsPerRead is the most GETs that one read of a position sends to the bucket.
+	getsPerRead int
 }
 
 type readKey struct {
@@ -47,7 +49,7 @@ type windowRequest struct {
 func newBudgetChecker() *budgetChecker {
 	return &budgetChecker{
 		puts: requestWindow{senderCounts: map[*generation]int{}}, gets: requestWindow{senderCounts: map[*generation]int{}},
-		readKeys: map[readKey]bool{},
+		readKeys: map[readKey]bool{}, getsPerRead: 1,
 	}
 }
 
@@ -65,7 +67,7 @@ func (c *budgetChecker) observeRequest(p *process, operation simstore.Operation,
 		c.readKeys[read] = true
 		return
 	default:
-		window, rate = &c.gets, getBudgetFactor*rate
+		window, rate = &c.gets, c.getsPerRead*getBudgetFactor*rate
 	}
 	window.addRequest(windowRequest{w.Now(), p.generation})
 	// Each replica starts with a full token bucket.

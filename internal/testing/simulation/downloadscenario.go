@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// FirstDownloadSeed and all further seeds have enough data for a restored member to serve during its download.
+// FirstDownloadSeed and the further seeds below FirstMirrorSeed have enough data for a restored member to serve during its download.
 const FirstDownloadSeed = 9_000_000_000
 
 // focusOnDownloads adds large values and frequent wipes to the other faults.

@@ -197,9 +197,13 @@ func injectStoreOutage(w *simulatedCluster, _ *member, wait func()) {
 	w.bucket.Outage = simstore.OutageNone
 }
 
+func (w *simulatedCluster) drawWriteOutcome() *simstore.Outcome {
+	return chooseOne(w.Random, &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}, &simstore.Outcome{DropRequest: true, DropResponse: true})
+}
+
 // injectWriteOutage fails the mutations of target, or of all members, and answers their reads.
 func injectWriteOutage(w *simulatedCluster, target *member, wait func()) {
-	outcome := chooseOne(w.Random, &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}, &simstore.Outcome{DropRequest: true, DropResponse: true})
+	outcome := w.drawWriteOutcome()
 	targets := chooseOne(w.Random, w.members, []*member{target})
 	for _, m := range targets {
 		m.writeOutcome = outcome

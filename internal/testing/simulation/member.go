@@ -19,6 +19,12 @@ type member struct {
 	process    *process
 	startCount int
 	outage     simstore.Outage
+	// logOutages cut the member off from single log stores, by URL.
+	logOutages map[string]simstore.Outage
+	// onClaim, if set, is called whenever the member sends an entry to a log store.
+	onClaim func()
+	// missesFailovers drops the member's requests for registers and reports.
+	missesFailovers bool
 	// writeOutcome, if set, is the outcome of every mutation.
 	writeOutcome *simstore.Outcome
 	// isFaulted is set during a fault that stops, pauses or replaces the process.
@@ -32,6 +38,7 @@ func newMember(w *simulatedCluster, index int) *member {
 	return &member{
 		simulatedCluster: w,
 		record:           registry.Member{ID: registry.DeriveMemberID(name), Name: name, Zone: fmt.Sprintf("zone-%d", index%w.scenario.ZoneCount)},
+		logOutages:       map[string]simstore.Outage{},
 		disk:             vfs.NewCrashableMem(),
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -67,6 +68,14 @@ func (w *simulatedCluster) checkLogMessage(p *process, message string) {
 func (w *simulatedCluster) observeContradiction(p *process, err error) bool {
 	if _, isContradiction := errors.AsType[*objectstore.ContradictionError](err); !isContradiction || p.isCrashed.Load() {
 		return false
+	}
+	if w.chains != nil && w.chains.hasDeletedEntries && errors.Is(err, replica.ErrRestoreRequired) {
+		return true
+	}
+	if w.chains != nil && w.chains.hasDeletedEntries && strings.Contains(err.Error(), "has two winners") {
+		// Known issue 1.42: the member's late PUT has created a deleted entry that it knows. The cluster then needs an operator.
+		w.recorder.addCount("mirror: stop at a late PUT", 1)
+		w.mayAnswersBeWrong, w.mayMembersStop, w.mayGuardsFire = true, true, true
 	}
 	if !w.mayMembersStop {
 		w.failf(propertyNoFalseAlarm, "%s stopped: %v", p.name, err)

@@ -15,9 +15,11 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/backfill"
 	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/replica/restore"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
@@ -35,6 +37,7 @@ type process struct {
 	name             string
 	disk             *vfs.MemFS
 	store            *simstore.Client
+	logClients       map[string]*simstore.Client
 	endpoint         *simnetwork.Endpoint
 	logger           *slog.Logger
 	registry         *registry.Registry
@@ -73,7 +76,7 @@ func startProcess(m *member) *process {
 	w := m.simulatedCluster
 	p := &process{simulatedCluster: w, member: m, name: fmt.Sprintf("%s.%d", m.record.Name, m.startCount), disk: m.disk, exited: w.NewLatch()}
 	p.Process = w.NewProcess(p.name)
-	p.senderIDs = map[uint64]bool{}
+	p.senderIDs, p.logClients = map[uint64]bool{}, map[string]*simstore.Client{}
 	p.logger = slog.New(logHandler{p})
 	p.store = w.bucket.NewClient(p)
 	p.store.Intercept = p.interceptRequest
@@ -128,26 +131,34 @@ func (p *process) crash() {
 
 func (p *process) interceptRequest(operation simstore.Operation, key string) *simstore.Outcome {
 	w := p.simulatedCluster
+	if p.member.missesFailovers && (strings.HasPrefix(key, "survivors/") || strings.HasPrefix(key, "reports/")) {
+		return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
+	}
+	p.store.Outage = p.member.outage
+	return p.chooseOutcome(operation, key, w.budget, cmp.Or(p.store.Outage, w.bucket.Outage), p.member.writeOutcome)
+}
+
+// chooseOutcome records a request to any bucket. It returns nil to leave the outcome to that bucket.
+func (p *process) chooseOutcome(operation simstore.Operation, key string, budget *budgetChecker, outage simstore.Outage, writeOutcome *simstore.Outcome) *simstore.Outcome {
+	w := p.simulatedCluster
 	if p.isCrashed.Load() {
 		return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
 	}
 	if operation == simstore.OperationPut && strings.HasPrefix(key, "pins/") {
 		p.pinKeys = append(p.pinKeys, key)
 	}
-	p.store.Outage = p.member.outage
-	w.budget.observeRequest(p, operation, key)
+	budget.observeRequest(p, operation, key)
 	if w.recorder.trace != nil {
 		w.recorder.tracef("%s: send %v %s", p.name, operation, key)
 	}
-	outage := cmp.Or(p.store.Outage, w.bucket.Outage)
 	if outage == simstore.OutageNone || outage == simstore.OutageDropResponses {
 		p.lastContact.requestTime, w.checker.lastContact.requestTime = w.Now(), w.Now()
 	}
 	if outage != simstore.OutageNone {
 		return nil
 	}
-	if p.member.writeOutcome != nil && operation != simstore.OperationGet && operation != simstore.OperationList {
-		return p.member.writeOutcome
+	if writeOutcome != nil && operation != simstore.OperationGet && operation != simstore.OperationList {
+		return writeOutcome
 	}
 	return w.drawTruncationFault(operation, key)
 }
@@ -196,6 +207,10 @@ func (p *process) runGenerations(ctx context.Context) error {
 			p.logger.Info("restoring after a truncation", "error", err)
 		case errors.As(err, new(*backfill.ChunkError)):
 			p.logger.Info("restoring after the loss of a checkpoint", "error", err)
+		case errors.Is(err, retry.ErrUnreadable) && p.simulatedCluster.chains != nil:
+			p.logger.Info("restoring after the failure of an earlier chain", "error", err)
+		case errors.Is(err, restore.ErrFarBehind):
+			p.logger.Info("restoring instead of a long replay", "error", err)
 		case p.member.wasDiskDamaged:
 			p.logger.Info("restoring after disk damage", "error", err)
 		default:
@@ -212,7 +227,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	g := &generation{process: p, minimumRevision: w.checker.exposedRevision}
 	config := replica.Config{
 		Scheduler: p, Store: p.store, Clock: p.store, FS: p.wrapDisk(), Directory: "/", Logger: p.logger, Deterministic: true,
-		Identity: w.identity, MemberID: p.member.record.ID, Zone: p.member.record.Zone, Registry: p.registry,
+		Identity: w.identity, OpenLogBucket: p.openLogBucket, MemberID: p.member.record.ID, Zone: p.member.record.Zone, Registry: p.registry,
 		Tuning: w.scenario.Tuning, Checkpoints: w.scenario.Checkpoints, LogRetention: w.scenario.LogRetention, LeasePeriods: w.scenario.LeasePeriods,
 		OnApplied: func(entries []state.Entry, applied state.Applied) {
 			if !p.isCrashed.Load() {

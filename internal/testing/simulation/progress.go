@@ -115,6 +115,9 @@ func (w *simulatedCluster) checkDurability(ctx context.Context) {
 	for _, m := range w.members {
 		m.wipe()
 	}
+	if w.chains != nil {
+		w.loseLogStore()
+	}
 	w.members[0].start()
 	w.waitUntilServing(ctx, propertyDurability, w.members[0])
 }

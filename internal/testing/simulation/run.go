@@ -35,8 +35,11 @@ type simulatedCluster struct {
 	scenario scenario
 	identity cluster.Identity
 	bucket   *simstore.Bucket
-	network  *simnetwork.Network
-	members  []*member
+	// logBuckets and chains are nil unless the log is separate.
+	logBuckets []*logBucket
+	chains     *chainOracle
+	network    *simnetwork.Network
+	members    []*member
 	// processes holds every process that was started, crashed ones included.
 	processes *scheduler.Group
 	recorder  *recorder
@@ -103,6 +106,9 @@ func newSimulatedCluster(simulation *simscheduler.Simulation, seed uint64, trace
 	w.bucket.SplitLatency, w.bucket.ListPageSize = w.scenario.SplitLatency, w.scenario.ListPageSize
 	w.bucket.SkipsNamedDirectory = true
 	w.bucket.OnMutation = w.oracle.observeMutation
+	if w.scenario.LogStoreCount > 0 {
+		w.createLogStores()
+	}
 	for index := range w.scenario.MemberCount {
 		w.members = append(w.members, newMember(w, index))
 	}
@@ -126,6 +132,9 @@ func (w *simulatedCluster) runPhases(ctx context.Context) {
 	w.checkProgress(ctx)
 	w.checkRoles(ctx)
 	w.checkRecoveryFromOverload(ctx)
+	if w.chains != nil {
+		w.checkRedundancy(ctx)
+	}
 	w.checkDurability(ctx)
 	if w.scenario.Mistake.run != nil {
 		w.runMistake(ctx)

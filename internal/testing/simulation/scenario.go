@@ -37,6 +37,10 @@ type scenario struct {
 	SplitLatency  bool
 	ListPageSize  int
 
+	// LogStoreCount is 0 if the log is in the main bucket. With HasOnlyBadLinks, the only fault is one member's link to a log store.
+	LogStoreCount   int
+	HasOnlyBadLinks bool
+
 	// LinkRate applies to each member's link to its peers and the store.
 	LinkRate simlink.Rate
 
@@ -134,6 +138,10 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 		s.addBusyReaders(random)
 	}
 	switch {
+	case seed >= FirstChainLossSeed:
+		return s.focusOnChainLoss(random)
+	case seed >= FirstMirrorSeed:
+		s.addLogStores(random)
 	case seed >= FirstDownloadSeed:
 		s.focusOnDownloads(random)
 	case seed >= FirstDateJumpSeed:

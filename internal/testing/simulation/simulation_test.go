@@ -11,12 +11,14 @@ import (
 )
 
 const (
-	fixedSeedCount    = 165
-	fleetSeedCount    = 24
-	cappedSeedCount   = 16
-	downloadSeedCount = 16
-	dateJumpSeedCount = 6
-	replaySeedCount   = 20
+	fixedSeedCount     = 165
+	fleetSeedCount     = 24
+	cappedSeedCount    = 16
+	downloadSeedCount  = 16
+	mirrorSeedCount    = 24
+	chainLossSeedCount = 8
+	dateJumpSeedCount  = 6
+	replaySeedCount    = 20
 )
 
 // expectedEvents are the rare branches that the fixed seeds must reach. If one
@@ -47,6 +49,13 @@ var expectedEvents = []string{
 	"log: all data is local",
 	"log: restored a checkpoint",
 	"log: restoring after a truncation",
+	"mirror: bucket emptied",
+	"mirror: chain lost during a claim",
+	"mirror: earlier entries deleted",
+	"mirror: entry decided by a failover",
+	"mirror: new chain",
+	"mirror: the head survives",
+	"mirror: the tail survives",
 	"overload: burst",
 	"overload: one slow link",
 	"overload: slow links",
@@ -59,6 +68,7 @@ func TestFixedSeeds(t *testing.T) {
 	var seeds []uint64
 	for _, series := range []struct{ first, count uint64 }{
 		{1, fixedSeedCount}, {simulation.FirstFleetSeed, fleetSeedCount}, {simulation.FirstCappedSeed, cappedSeedCount}, {simulation.FirstDownloadSeed, downloadSeedCount},
+		{simulation.FirstMirrorSeed, mirrorSeedCount}, {simulation.FirstChainLossSeed, chainLossSeedCount},
 		{simulation.FirstDateJumpSeed, dateJumpSeedCount},
 	} {
 		for offset := range series.count {
@@ -93,6 +103,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 	}
 	require.NoError(t, simulation.RunSeedTwice(simulation.FirstFleetSeed).Err)
 	require.NoError(t, simulation.RunSeedTwice(simulation.FirstCappedSeed+1).Err)
+	require.NoError(t, simulation.RunSeedTwice(simulation.FirstMirrorSeed).Err)
 	assert.NotEqual(t, simulation.RunSeed(1, nil).Digest, simulation.RunSeed(2, nil).Digest)
 }
 

@@ -52,6 +52,8 @@ type Options struct {
 	HasShortLeasePeriods bool
 	// Settings are the initial ones. The zero value selects the defaults.
 	Settings command.Settings
+	// IsMirrored keeps the log in devcluster.LogBuckets. It needs the development store and this build.
+	IsMirrored bool
 	// InitializedStore, if set, already holds a cluster at devcluster.StoreURL.
 	InitializedStore *teststore.Server
 	// ProxyPeerLinks routes peer traffic through this process, which CutPeerLink needs.
@@ -130,7 +132,11 @@ func initializeStore(t testing.TB, store *teststore.Server, executable string, o
 	t.Helper()
 	segmentSize := cmp.Or(options.SegmentSize, cluster.DefaultSegmentSize)
 	if !options.UsePreviousRelease || options.Settings != (command.Settings{}) {
-		require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, options.formatStoreURL(), segmentSize, options.Settings))
+		var logBuckets []string
+		if options.IsMirrored {
+			logBuckets = devcluster.LogBuckets
+		}
+		require.NoError(t, devcluster.InitializeStore(t.Context(), store.Endpoint, options.formatStoreURL(), segmentSize, options.Settings, logBuckets...))
 		return
 	}
 	initialization := exec.CommandContext(t.Context(), executable,

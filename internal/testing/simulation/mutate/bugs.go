@@ -31,6 +31,12 @@ func (b bug) getFirstSeed() uint64 {
 	if strings.HasPrefix(b.name, "download-") {
 		return simulation.FirstDownloadSeed
 	}
+	if strings.HasPrefix(b.name, "mirror-trusts-") {
+		return simulation.FirstChainLossSeed
+	}
+	if strings.HasPrefix(b.name, "mirror-") {
+		return simulation.FirstMirrorSeed
+	}
 	return 1
 }
 
@@ -55,4 +61,4 @@ var requiredMistakes = map[string]string{
 	"release-pins-recorded-in-data-directory": "none",
 }
 
-var bugs = slices.Concat(orderingBugs, readBugs, integrityBugs, truncationBugs, applyBugs, dateBugs, leaseBugs, downloadBugs, flowBugs)
+var bugs = slices.Concat(orderingBugs, readBugs, integrityBugs, truncationBugs, applyBugs, dateBugs, leaseBugs, downloadBugs, flowBugs, mirrorBugs)

@@ -1,0 +1,82 @@
+package cluster_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
+)
+
+// openBuckets returns one prefix in each of count buckets of one server.
+func openBuckets(t *testing.T, count int) (server *teststore.Server, stores []objectstore.Backend) {
+	server = teststore.Start(t, teststore.Devstore)
+	for index := range count {
+		store := server.Open(t, "s3://bucket-"+string(rune('a'+index))+"/prod")
+		require.NoError(t, store.CreateBucket(t.Context()))
+		stores = append(stores, store)
+	}
+	return server, stores
+}
+
+func TestSeparateLogHasVersionThatOlderReleasesRefuse(t *testing.T) {
+	_, stores := openBuckets(t, 4)
+	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], generateIdentity(t)))
+	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[3], nil, generateIdentity(t)))
+	for index, expected := range []string{`"format_version": 2`, `"format_version":2`, `"format_version":2`, `"format_version": 1`} {
+		assert.Contains(t, string(testassert.RequireOK(stores[index].Get(t.Context(), cluster.IdentityKey))(t)), expected)
+	}
+	_, err := cluster.Load(t.Context(), stores[1])
+	assert.ErrorContains(t, err, `whose --store is "s3://bucket-a/prod"`)
+	assert.ErrorContains(t, cluster.CheckVacant(t.Context(), stores[1]), "holds only the log")
+
+	layout := testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t).Log
+	assert.NoError(t, layout.CheckStoreURL(stores[0].Location()))
+	assert.ErrorContains(t, layout.CheckStoreURL(stores[3].Location()), "is a copy of s3://bucket-a/prod")
+}
+
+func TestUnusableLogStoresGetNoMarker(t *testing.T) {
+	server, stores := openBuckets(t, 4)
+	require.NoError(t, stores[3].Put(t.Context(), "foreign", nil))
+	for expected, logStores := range map[string][]objectstore.Backend{
+		"not empty":     {stores[1], stores[3]},
+		"in one bucket": {stores[1], server.Open(t, "s3://bucket-b/other")},
+		"overlaps":      {stores[1], server.Open(t, "s3://bucket-a/prod/inner")},
+		"not 3":         stores[1:],
+	} {
+		_, err := cluster.CreateLogLayout(t.Context(), stores[0], logStores, 7)
+		assert.ErrorContains(t, err, expected)
+		assert.NoError(t, cluster.CheckVacant(t.Context(), stores[1]), expected)
+	}
+}
+
+func TestReplacementAndRotationKeepEachOthersChange(t *testing.T) {
+	_, stores := openBuckets(t, 4)
+	identity := generateIdentity(t)
+	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], identity))
+	expected := testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t).Log
+	assert.Equal(t, expected, testassert.RequireOK(cluster.CreateLogLayout(t.Context(), stores[0], stores[1:3], identity.ClusterID))(t))
+	_, err := cluster.CreateLogLayout(t.Context(), stores[0], stores[1:3], identity.ClusterID+1)
+	assert.ErrorContains(t, err, "holds only the log")
+
+	for range 2 {
+		require.NoError(t, cluster.ReplaceLogStores(t.Context(), stores[0], stores[2:], cluster.RequireCondition))
+		require.NoError(t, cluster.ReplacePeerCA(t.Context(), stores[0], identity.ClusterID, cluster.RequireCondition))
+	}
+	expected.HeadURL, expected.TailURL, expected.Generation = "s3://bucket-c/prod", "s3://bucket-d/prod", 1
+	assert.Equal(t, expected, testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t).Log)
+}
+
+func FuzzDecodeLogLayout(f *testing.F) {
+	f.Add([]byte(`{"cluster_id":"7","log":{"store":"s3://a","head":"s3://b","initial_chain":{"head":{"url":"s3://b","id":"1"}}}}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if layout, err := cluster.DecodeLogLayout(body, 7); err == nil {
+			assert.NoError(t, layout.InitialChain.Validate())
+			assert.Contains(t, []int{1, cluster.MaxLogStoreCount}, len(layout.ListURLs()))
+		}
+	})
+}

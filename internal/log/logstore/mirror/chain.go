@@ -1,0 +1,345 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+const (
+	registerPrefix = "survivors/"
+	// The register replaces an answer of the head that is later than the tail's by minHeadDelay, plus latencyFactor times the tail's latency.
+	minHeadDelay = 50 * time.Millisecond
+)
+
+// errFailedOver has a request repeated in the survivor.
+var errFailedOver = errors.New("the chain has a survivor")
+
+type registerObject struct {
+	FormatVersion int               `json:"format_version"`
+	Survivor      cluster.LogBucket `json:"survivor"`
+}
+
+// chain is a range of segments and the buckets that hold them.
+//
+// Invariant: sole is set at most once. In a chain of two it is what the register names, except under RoleReader.
+type chain struct {
+	cluster.Chain
+	store *Store
+	// links has the head, and then any tail.
+	links []link
+
+	// lastSegment is the last one that is known to be in the chain.
+	lastSegment uint64
+	// sole is the only bucket that decides, or nil while the chain is mirrored. This process learnt it at failedOverAt.
+	sole         *link
+	failedOverAt time.Duration
+	// pendingRequests use both buckets, and are cancelled once there is a survivor.
+	pendingRequests []*context.CancelFunc
+	usedAt          time.Duration
+	// hasLaterEntries is set once a later chain is known to have an entry. isReportedMissing and lacksCopies are set by a command's first warning.
+	hasLaterEntries, isReportedMissing, lacksCopies atomic.Bool
+}
+
+func (s *Store) newChain(route cluster.Chain, lastSegment uint64) *chain {
+	c := &chain{Chain: route, store: s, lastSegment: lastSegment, usedAt: distantPast, failedOverAt: distantPast}
+	c.links = []link{s.newLink(route.Head)}
+	if route.Tail.URL == "" {
+		c.sole = &c.links[0]
+	} else {
+		c.links = append(c.links, s.newLink(route.Tail))
+	}
+	return c
+}
+
+func (c *chain) getHead() link { return c.links[0] }
+func (c *chain) getTail() link { return c.links[1] }
+
+func (c *chain) getSole() *link {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	return c.sole
+}
+
+func (c *chain) listActiveLinks() []link {
+	if sole := c.getSole(); sole != nil {
+		return []link{*sole}
+	}
+	return c.links
+}
+
+func (c *chain) listActiveURLs() (urls []string) {
+	for _, l := range c.listActiveLinks() {
+		urls = append(urls, l.url)
+	}
+	return urls
+}
+
+func (c *chain) markUsed() {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	c.usedAt = c.store.tasks.Now()
+}
+
+// isClosed reports whether a later chain is known.
+func (c *chain) isClosed() bool { return c.store.getLastChain() != c }
+
+// execute returns a confirmed answer. It calls onBoth while the chain is mirrored, and onSole if there is a survivor, or
+// onBoth has no confirmed answer by then. onBoth returns the tail's answer, and whether the head has given the same one.
+func (c *chain) execute(ctx context.Context, urgency checkUrgency, onBoth func(context.Context) (bool, error), onSole func(context.Context, link) error) error {
+	if err := c.checkAvailable(ctx); err != nil {
+		return err
+	}
+	s := c.store
+	s.mutex.Lock()
+	sole := c.sole
+	if sole == nil {
+		mirroredContext, cancel := s.tasks.WithCancel(ctx)
+		c.pendingRequests = append(c.pendingRequests, &cancel)
+		s.mutex.Unlock()
+		headAgrees, err := onBoth(mirroredContext)
+		if isAnswer(err) {
+			err = cmp.Or(c.confirmTail(mirroredContext, urgency, headAgrees), err)
+		}
+		cancel()
+		s.mutex.Lock()
+		c.pendingRequests = slices.DeleteFunc(c.pendingRequests, func(pending *context.CancelFunc) bool { return pending == &cancel })
+		if sole = c.sole; sole == nil || isAnswer(err) {
+			s.mutex.Unlock()
+			return err
+		}
+	}
+	s.mutex.Unlock()
+	err := onSole(ctx, *sole)
+	if isAnswer(err) {
+		return cmp.Or(sole.confirmMarker(ctx, urgency), err)
+	}
+	return err
+}
+
+// confirmTail follows an answer of the tail, and returns nil if the bucket that decides would have given it too.
+//
+// The tail must still be intact. The head may have become the survivor, which matters unless it agrees and is intact too.
+// The register excludes that as well, but is slower.
+func (c *chain) confirmTail(ctx context.Context, urgency checkUrgency, headAgrees bool) error {
+	head, sentAt := c.getHead(), c.store.tasks.Now()
+	var headCheck checkNumber
+	if headAgrees = headAgrees && !head.hasFailed(); headAgrees {
+		headCheck = head.requestCheck(urgency)
+	}
+	if err := c.getTail().confirmMarker(ctx, urgency); err != nil {
+		return err
+	}
+	if headAgrees {
+		headContext, cancel := c.limitWaitForHead(ctx, sentAt)
+		defer cancel()
+		if head.waitForMarker(headContext, headCheck) == nil {
+			return nil
+		}
+	}
+	if err := c.readRegister(ctx); err != nil {
+		return err
+	}
+	if c.getSole() != nil {
+		return errFailedOver
+	}
+	return nil
+}
+
+// limitWaitForHead follows the tail's answer to a request that was sent to both buckets at sentAt.
+func (c *chain) limitWaitForHead(ctx context.Context, sentAt time.Duration) (context.Context, context.CancelFunc) {
+	return c.store.tasks.WithTimeout(ctx, minHeadDelay+latencyFactor*(c.store.tasks.Now()-sentAt))
+}
+
+// createEntry returns nil or objectstore.ErrExists only for what the deciding bucket holds.
+func (c *chain) createEntry(ctx context.Context, key string, body []byte) error {
+	return c.execute(ctx, checkAtOnce, func(ctx context.Context) (bool, error) {
+		sentAt := c.store.tasks.Now()
+		err := c.getHead().createObject(ctx, key, body)
+		if err == nil {
+			err = c.getTail().createObject(ctx, key, body)
+		} else if errors.Is(err, objectstore.ErrExists) {
+			err = c.completeCopy(ctx, key, c.store.tasks.Now()-sentAt)
+		}
+		return true, err
+	}, func(ctx context.Context, sole link) error { return sole.createObject(ctx, key, body) })
+}
+
+// completeCopy follows a lost race, and returns objectstore.ErrExists once the tail is occupied. The head's entry alone does not
+// occupy the position: its winner may have died, and a failover to the tail would discard it. The winner first gets copyDelay.
+func (c *chain) completeCopy(ctx context.Context, key string, copyDelay time.Duration) error {
+	if err := c.store.tasks.Sleep(ctx, copyDelay); err != nil {
+		return err
+	}
+	err := c.getTail().probeKey(ctx, key)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		err = c.copyEntry(ctx, key)
+	}
+	return cmp.Or(err, fmt.Errorf("%s: %w", key, objectstore.ErrExists))
+}
+
+// copyEntry sends the head's entry to the tail, and returns nil if the tail is then occupied. That is safe at any time: it equals a late PUT of the winner.
+func (c *chain) copyEntry(ctx context.Context, key string) error {
+	var winner []byte
+	err := c.getHead().sendUnlessLost(ctx, nil, func(ctx context.Context, store objectstore.Store) (err error) {
+		winner, err = store.Get(ctx, key)
+		return err
+	})
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return fmt.Errorf("%s was deleted from log store %s before its copy", key, c.Head.URL)
+	} else if err != nil {
+		return err
+	}
+	if err := c.getTail().createObject(ctx, key, winner); !errors.Is(err, objectstore.ErrExists) {
+		return err
+	}
+	return nil
+}
+
+// readEntry reads key in the deciding bucket.
+//
+// An entry in the tail is in an intact head too. A 404 of the tail says nothing of the head, which may have become the survivor.
+func (c *chain) readEntry(ctx context.Context, key string, read request) error {
+	return c.execute(ctx, checkShared, func(ctx context.Context) (bool, error) {
+		s, sentAt := c.store, c.store.tasks.Now()
+		var headErr error
+		headAnswered := s.tasks.NewLatch()
+		// The probe outlives a read that finds the entry, because a cancellation would close its connection.
+		s.startRequest(func(ctx context.Context) {
+			if headErr = errFailedOver; !c.getHead().hasFailed() {
+				headErr = c.getHead().probeKey(ctx, key)
+			}
+			headAnswered.Open()
+		})
+		err := c.getTail().sendUnlessLost(ctx, nil, read)
+		if !errors.Is(err, objectstore.ErrNotFound) {
+			return true, err
+		}
+		tailLatency := s.tasks.Now() - sentAt
+		headContext, cancel := c.limitWaitForHead(ctx, sentAt)
+		defer cancel()
+		if s.config.Role != RoleMember && !c.getHead().hasFailed() {
+			// A command can wait, and would report an entry that the tail has lost as a gap.
+			if err := headAnswered.Wait(ctx); err != nil {
+				return false, err
+			} else if !isAnswer(headErr) {
+				return false, headErr
+			}
+		} else if headAnswered.Wait(headContext) != nil {
+			return false, err
+		}
+		if headErr == nil {
+			if err = c.readCopy(ctx, key, read, 2*tailLatency); errors.Is(err, objectstore.ErrNotFound) && s.config.Role == RoleReader {
+				return false, c.readUncopiedEntry(ctx, key, read)
+			}
+			return err == nil, err
+		}
+		return errors.Is(headErr, objectstore.ErrNotFound), err
+	}, func(ctx context.Context, sole link) error { return sole.sendUnlessLost(ctx, nil, read) })
+}
+
+// readCopy reads the tail again for an entry that only the head had. Its copy usually arrives within copyDelay.
+// Otherwise a process that may write copies it, which also repairs a tail that has lost some of its objects.
+func (c *chain) readCopy(ctx context.Context, key string, read request, copyDelay time.Duration) error {
+	s := c.store
+	if err := s.tasks.Sleep(ctx, copyDelay); err != nil {
+		return err
+	}
+	err := c.getTail().sendUnlessLost(ctx, nil, read)
+	if !errors.Is(err, objectstore.ErrNotFound) || s.config.Role == RoleReader {
+		return err
+	}
+	// Reads must continue while the store drops writes.
+	copyContext, cancel := s.tasks.WithTimeout(ctx, minFailureTimeout+latencyFactor*copyDelay)
+	defer cancel()
+	if isCopied := c.copyEntry(copyContext, key) == nil; !isCopied {
+		return err
+	}
+	return c.getTail().sendUnlessLost(ctx, nil, read)
+}
+
+// readUncopiedEntry reads the head for a process that cannot copy. A member that starts would decide that entry, and it may be
+// an acknowledged one that the tail has lost. Running members first get reportDelay to copy it, or to choose a survivor.
+func (c *chain) readUncopiedEntry(ctx context.Context, key string, read request) error {
+	if !c.lacksCopies.Load() {
+		if err := c.readCopy(ctx, key, read, reportDelay); !errors.Is(err, objectstore.ErrNotFound) {
+			return err
+		}
+		if !c.lacksCopies.Swap(true) {
+			c.store.logger.Warn("reading entries that only the head has, of which the last may be writes with an unknown outcome", "head", c.Head.URL, "tail", c.Tail.URL, "key", key)
+		}
+	}
+	return cmp.Or(c.getHead().sendUnlessLost(ctx, nil, read), c.getHead().confirmMarker(ctx, checkShared))
+}
+
+// confirmLinks makes one attempt to show that the deciding bucket still has its entries.
+func (c *chain) confirmLinks(ctx context.Context) error {
+	return c.execute(ctx, checkAtOnce, func(context.Context) (bool, error) { return true, nil }, func(context.Context, link) error { return nil })
+}
+
+func (c *chain) formatRegisterKey() string {
+	return fmt.Sprintf("%s%020d", registerPrefix, c.FirstSegment)
+}
+
+// readRegister makes one attempt to learn the survivor, unless that is known.
+func (c *chain) readRegister(ctx context.Context) error {
+	if c.getSole() != nil {
+		return nil
+	}
+	key := c.formatRegisterKey()
+	body, err := c.store.Store.Get(ctx, key)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var object registerObject
+	if err := decodeObject(key, body, &object, &object.FormatVersion); err != nil {
+		return err
+	}
+	index := slices.Index([]cluster.LogBucket{c.Head, c.Tail}, object.Survivor)
+	if index < 0 {
+		return fmt.Errorf("%s names %+v, which is not in its chain", key, object.Survivor)
+	}
+	c.setSurvivor(index)
+	return nil
+}
+
+// proposeSurvivor makes one attempt to have the register name a survivor, which need not be links[index].
+func (c *chain) proposeSurvivor(ctx context.Context, index int) error {
+	body, err := json.Marshal(registerObject{formatVersion, cluster.LogBucket{URL: c.links[index].url, ID: c.links[index].id}})
+	if err != nil {
+		return err
+	}
+	switch err = c.store.Store.Create(ctx, c.formatRegisterKey(), body); {
+	case err == nil:
+		c.setSurvivor(index)
+	case errors.Is(err, objectstore.ErrExists), errors.Is(err, objectstore.ErrConflict):
+		err = c.readRegister(ctx)
+	}
+	return err
+}
+
+func (c *chain) setSurvivor(index int) {
+	s := c.store
+	s.mutex.Lock()
+	isNew, pendingRequests := c.sole == nil, c.pendingRequests
+	if c.pendingRequests = nil; isNew {
+		c.sole, c.failedOverAt = &c.links[index], s.tasks.Now()
+	}
+	s.mutex.Unlock()
+	for _, cancel := range pendingRequests {
+		(*cancel)()
+	}
+	if isNew && !c.isClosed() {
+		s.logger.Warn("the log has no mirror", "log_store", c.links[index].url, "failed_log_store", c.links[1-index].url)
+	}
+}

@@ -1,0 +1,134 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/objectstore"
+)
+
+// missingTimeout is how long the buckets of an earlier chain must be unreachable before a command does without their entries.
+const missingTimeout = 10 * time.Second
+
+// errUnavailable reports a closed chain without a working bucket. Members take its entries for
+// unreadable, so they write and restore checkpoints above them. Commands report a gap.
+var errUnavailable = fmt.Errorf("%w: the log stores of an earlier chain have failed", objectstore.ErrInternal)
+
+// isLost reports whether no active bucket has the chain's entries.
+func (c *chain) isLost() bool {
+	return !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.isLost() })
+}
+
+// checkAvailable returns errUnavailable, nil or the error of ctx. A command first waits out a short outage.
+func (c *chain) checkAvailable(ctx context.Context) error {
+	s := c.store
+	for c.isClosed() && !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.hasFailed() }) {
+		if s.config.Role == RoleMember || !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.isLost() && !l.isUnreachableFor(missingTimeout) }) {
+			if s.config.Role != RoleMember && !c.isReportedMissing.Swap(true) {
+				s.logger.Warn("the log stores of earlier entries are emptied or unreachable, so those entries count as missing",
+					"log_stores", c.listActiveURLs(), "first_position", c.FirstSegment*s.config.Identity.SegmentSize)
+			}
+			return fmt.Errorf("%w: %v, from segment %d", errUnavailable, c.listActiveURLs(), c.FirstSegment)
+		}
+		c.markUsed()
+		if err := s.tasks.Sleep(ctx, tickInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// IsDispensable reports whether a later chain than that of position has two checkpoints. It retries until ctx ends.
+func (s *Store) IsDispensable(ctx context.Context, position uint64) (bool, error) {
+	if s.config.HasTwoCheckpointsFrom == nil {
+		return false, nil
+	}
+	var lastSegment uint64
+	var isClosed bool
+	err := s.main.Do(ctx, routePrefix, func(ctx context.Context) error {
+		c, err := s.findChain(ctx, s.getSegment(position))
+		if last, knownSegment := s.getLastRoute(); err == nil && c == last {
+			err = s.readRoute(ctx, knownSegment+1) // Its 404 saves the listing of the routes.
+		}
+		if err == nil {
+			lastSegment, isClosed, err = s.findLastSegment(ctx, c)
+		}
+		return err
+	})
+	if errors.Is(err, errNoRoute) {
+		return false, nil
+	} else if err != nil || !isClosed {
+		return false, err
+	}
+	return s.config.HasTwoCheckpointsFrom(ctx, (lastSegment+1)*s.config.Identity.SegmentSize)
+}
+
+// hasEntriesFrom reports whether the log has an object in segment or a later one.
+func (s *Store) hasEntriesFrom(ctx context.Context, segment uint64) (bool, error) {
+	position := segment * s.config.Identity.SegmentSize
+	// The GET is cheaper, and a faulty listing can be empty.
+	if _, err := s.GetPrefix(ctx, logformat.FormatKey(position), 1); !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, errUnavailable) {
+		return err == nil, err
+	}
+	objects, err := s.ListAfter(ctx, logformat.KeyPrefix, logformat.FormatKey(position), 1)
+	return len(objects) > 0, err
+}
+
+// checkLaterEntries makes one attempt to learn whether the log continues beyond c. A later route alone does not show that.
+func (c *chain) checkLaterEntries(ctx context.Context) (bool, error) {
+	if c.hasLaterEntries.Load() {
+		return true, nil
+	}
+	lastSegment, isClosed, err := c.store.findLastSegment(ctx, c)
+	if err != nil || !isClosed {
+		return false, err
+	}
+	hasEntries, err := c.store.hasEntriesFrom(ctx, lastSegment+1)
+	if hasEntries {
+		c.hasLaterEntries.Store(true)
+	}
+	return hasEntries, err
+}
+
+// ConfirmBuckets makes one attempt to show that the chain with the end of the log is intact, and each later one.
+func (s *Store) ConfirmBuckets(ctx context.Context) error {
+	if err := s.loadRoutes(ctx); err != nil {
+		return err
+	}
+	for c := s.getLastChain(); ; {
+		c.markUsed()
+		if err := c.confirmLinks(ctx); err != nil || c.FirstSegment == 0 {
+			return err
+		}
+		hasEntries, err := s.hasEntriesFrom(ctx, c.FirstSegment)
+		if err != nil || hasEntries {
+			return err
+		}
+		if c, err = s.findChain(ctx, c.FirstSegment-1); err != nil {
+			return err
+		}
+	}
+}
+
+// reportLoss reports a lost chain beyond which the log does not continue. The search for later entries
+// follows the loss, because a chain becomes dispensable only once they exist.
+func (s *Store) reportLoss() {
+	for _, c := range s.listWatchedChains() {
+		if !c.isLost() {
+			continue
+		}
+		ctx, cancel := s.tasks.WithTimeout(s.ctx, requestTimeout)
+		hasLaterEntries, err := c.checkLaterEntries(ctx)
+		cancel()
+		if err == nil && !hasLaterEntries {
+			s.config.OnContradiction(&objectstore.ContradictionError{
+				Key: cluster.IdentityKey, Evidence: fmt.Sprintf("is missing or was replaced in %v, so the end of the log is lost", c.listActiveURLs()),
+			})
+		}
+	}
+}
