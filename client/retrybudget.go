@@ -21,6 +21,8 @@ const (
 	// Without credit, one write is repeated as a probe in each interval. The interval doubles while the overload lasts.
 	minProbeInterval = 500 * time.Millisecond
 	maxProbeInterval = 4 * time.Second
+	// probeBytesPerSecond lengthens the first interval for a large write.
+	probeBytesPerSecond = 8 << 10
 )
 
 // retryBudget bounds the bytes of writes that are sent again in an overload. Those copies would
@@ -60,7 +62,7 @@ func (b *retryBudget) takeCredit(request any) bool {
 	// A waiting write asks again within maxBackoff, so a probe that nobody took belongs to an earlier overload.
 	isProbe := now.Sub(b.probeAt) <= maxBackoff
 	if b.probeInterval = min(2*b.probeInterval, maxProbeInterval); !isProbe {
-		b.probeInterval = minProbeInterval
+		b.probeInterval = min(max(time.Duration(cost)*time.Second/probeBytesPerSecond, minProbeInterval), maxProbeInterval)
 	}
 	b.probeAt = now.Add(b.probeInterval - rand.N(b.probeInterval/2))
 	return isProbe

@@ -19,6 +19,8 @@ Those copies filled the members' downlinks, and renewals waited behind them. Sto
 A write that succeeds at once earns a tenth of its size. With that alone, a backlog of 1,000 writes would need thousands of successes to drain, so a repetition that succeeds earns twice its size.
 Repetitions therefore grow only while more than half of them succeed. Waiting for credit is not an attempt.
 
+With 600 clients, or 300 with values of 200 KB, the probes alone gave each call three copies in 5 s: 0.2 MB/s, and up to 5 lost leases. So the first interval grows with the size of the write.
+
 A timeout needs credit only within 5 s of a refusal. A member queues a write for up to 2 s, which exceeds the first attempt's timeout; but the failover from a dead member must not wait.
 
 ## Results
