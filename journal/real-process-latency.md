@@ -1,6 +1,6 @@
 # The time between the simulation and real processes
 
-Times are p50 / p99 in ms, unless they are called means. [shared-identity-check.md](shared-identity-check.md) has the change that gained most, and [latency-tuning.md](latency-tuning.md) has later attempts.
+Times are p50 / p99 in ms, unless they are called means. [identity-check-sharing.md](identity-check-sharing.md) has the change that gained most, and [latency-tuning.md](latency-tuning.md) has later attempts.
 
 ## Figures
 

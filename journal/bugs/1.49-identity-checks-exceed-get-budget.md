@@ -16,7 +16,7 @@ A linked member fetches a foreign entry, and only then checks the identity, beca
 
 ## Fix
 
-Only the member that acknowledges a write waits for a check ([shared-identity-check.md](../shared-identity-check.md)). A cluster at feature version 4 keeps the old cost.
+Only the member that acknowledges a write waits for a check ([identity-check-sharing.md](../identity-check-sharing.md)). A cluster at feature version 4 keeps the old cost.
 
 ## Cost
 

@@ -7,7 +7,7 @@ const maxIdentityCheckCount = 8
 
 // CountIdentityChecks returns how many reads of cluster.json accompany this member's next claim in race. The racers together
 // send enough that the fastest read seldom outlasts the fastest claim. fastGetLatency is 0 if unknown.
-// journal/shared-identity-check.md compares the counts.
+// journal/identity-check-sharing.md compares the counts.
 func (s Snapshot) CountIdentityChecks(plan Plan, race Race, fastGetLatency time.Duration) int {
 	switch fastPutLatency := s.PutLatency - s.PutSpread; {
 	case !plan.IsPlanned(race):
