@@ -83,4 +83,29 @@ Pebble's concurrency cannot be set to 0 meanwhile, because it divides by it. A f
 ## Lost responses after the seal
 
 `TestTruncationOvertakesMove` failed in about one of seven runs, because the cluster was sealed for over 10 s. A trace showed PUTs of small checkpoint files whose response was lost. Each waited for the 5 s that a whole chunk is allowed,
-and checkpoints are copied one after the other. The first attempt's timeout now grows with the body, from 1 s to those 5 s. A lost response for a whole chunk still pauses the cluster for 5 s; a hedge would remove that.
+and checkpoints are copied one after the other. The first attempt's timeout now grows with the body, from 1 s to those 5 s.
+
+`TestMoveAcrossProviders` then failed in one of twelve runs. One member spent 4.8 s between opening the target and starting its log, and the others 0.8 s. The self-test runs there, with about 20 PUTs and a timeout of 3 s.
+The others truncated the log meanwhile, which that test keeps for 1 s, so the member had to restore.
+
+| Option | Verdict |
+|---|---|
+| A shorter constant for each request on that path | No. The path crosses eight packages, whose requests are not urgent at other times. |
+| Hedged requests in a wrapper of the store | No. A hedged `Create` can return `ErrExists` for its own twin, which the log's claims rule out. |
+| `retry.Urgency` in the context, which both retry policies read | **Chosen.** The first timeout is 200-500 ms, or three times the last latency, and doubles at each expiry. Its expiry never counts against an object. |
+
+An urgent `DoBounded` also polls every 80 ms, because its growing delay noticed the end of GCS's second after 1.6 s. A member no longer deletes its pins in a sealed log.
+With no response to 3% of all PUTs and DELETEs, three members, nine moves between all three dialects, and a load average near 180 on 32 cores:
+
+| Seconds, median and range | Before | With urgency |
+|---|---|---|
+| From the seal to the activation | 3.3 (1.5-10.0) | 1.5 (0.5-4.9) |
+| From a member's sight of the seal until it serves, 27 samples | 3.2 (0.3-9.7) | 1.1 (0.8-2.6) |
+
+These runs and repeated runs of the fault tests showed three more faults, which were fixed afterwards:
+
+- The cut-over of 4.9 s followed a round that had copied little, but had stalled for 6 s, so 490 entries remained. A small round now counts only if it took at most twice as long as the previous one.
+- One lost response made a round too long for the seal, and a move could take minutes. A round after one with few bytes is now urgent. Large rounds are not, because a cancelled chunk wastes bandwidth.
+- `TestTruncationOvertakesMove` twice stalled for over 70 s without a failed request. By reading: once truncation has overtaken a listing, the search for the last entry read each listed position in turn. It now ends at the first truncated one.
+
+That test also counted its own four delays against the command's timeout of two minutes, of which they took 85 s on a busy host. They no longer count.
