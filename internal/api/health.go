@@ -45,6 +45,8 @@ type Load struct {
 	CallLatency time.Duration
 	// DelayedCallCount is the total of the calls that had to wait for the processors or the link.
 	DelayedCallCount int64
+	// IsLinkSaturated is set while the link to the clients limits the output.
+	IsLinkSaturated bool
 }
 
 // GetLoad returns zeros while no Server runs.
@@ -55,7 +57,7 @@ func (l *Listener) GetLoad() Load {
 	}
 	return Load{
 		InputDelay: s.admission.GetInputDelay(), CallLatency: s.waiting.latency.Get(time.Now(), minLatencyWeight),
-		DelayedCallCount: s.admission.GetStatistics()[admission.Serving].DelayedCount,
+		DelayedCallCount: s.admission.GetStatistics()[admission.Serving].DelayedCount, IsLinkSaturated: s.admission.IsLinkSaturated(),
 	}
 }
 

@@ -60,7 +60,7 @@ func (s *watchService) Watch(stream pb.Watch_WatchServer) error {
 	return s.server.hub.Serve(ctx, watch.Connection{
 		Requests: receiveRequests(ctx, cancel, func() (*pb.WatchRequest, error) { return s.receiveRequest(ctx, stream, requestMeter) }),
 		Send: func(response *watch.Response) error {
-			if _, byteCount := response.MeasureEvents(); meter.Pay(ctx, getWatchResponseCost(byteCount)) {
+			if _, byteCount := response.MeasureEvents(); meter.PayForEvents(ctx, getWatchResponseCost(byteCount), byteCount) {
 				s.server.recordThrottling(ctx, nil)
 			}
 			message.response, message.header.Revision = response, response.Revision

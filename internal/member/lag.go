@@ -107,8 +107,12 @@ func (m *member) runLagSamples(ctx context.Context, g *generation) {
 		}
 		g.lag.lag.Store(int64(lag))
 
-		if count := m.listener.GetLoad().DelayedCallCount; count != delayedCount {
-			delayedCount, delayedAt = count, now
+		load := m.listener.GetLoad()
+		if load.DelayedCallCount != delayedCount {
+			delayedCount, delayedAt = load.DelayedCallCount, now
+		}
+		if load.IsLinkSaturated {
+			g.Leases().ObserveSaturatedLink()
 		}
 		g.lag.isOverloaded.Store(now.Sub(delayedAt) < reportedLag)
 
@@ -125,7 +129,7 @@ func (m *member) runLagSamples(ctx context.Context, g *generation) {
 			}
 			g.lag.isLagging.Store(!isLagging)
 		}
-		m.registry.SetLagging(mark.observeSample(now, g.lag.isLagging.Load(), g.Leases().IsBypassed(), g.GetWriteStall()))
+		m.registry.SetLagging(mark.observeSample(now, g.lag.isLagging.Load() || load.IsLinkSaturated, g.Leases().IsBypassed(), g.GetWriteStall()))
 	}
 }
 

@@ -57,6 +57,8 @@ const (
 	HeavyWrites
 	// Serving is the processors and the network link. Its unit is that of GetCost.
 	Serving
+	// Events is the part of a saturated link for watch events, in bytes. It never refuses.
+	Events
 	// Apply is the cluster's capacity to apply writes. Its unit is that of GetCost.
 	Apply
 	// LogSpace is the room in this member's next batch, in bytes. The log takes commands in order of
@@ -73,7 +75,7 @@ const (
 
 func (r Resource) String() string {
 	return [resourceCount]string{
-		"handshakes", "watch_creations", "grants", "heavy_reads", "heavy_writes", "serving", "apply", "log_space", "scans", "store_slots", "local_slots",
+		"handshakes", "watch_creations", "grants", "heavy_reads", "heavy_writes", "serving", "events", "apply", "log_space", "scans", "store_slots", "local_slots",
 	}[r]
 }
 
@@ -272,6 +274,9 @@ func (c *Controller) Charge(caller Caller, cost int64) {
 
 // GetInputDelay returns the recent mean time for which input has waited to be read.
 func (c *Controller) GetInputDelay() time.Duration { return c.inputDelay.Get(time.Now(), 0) }
+
+// IsLinkSaturated reports whether the link to the clients limits the output. Their requests may then be lost or late too.
+func (c *Controller) IsLinkSaturated() bool { return c.gates[Events].bucket.isLimited() }
 
 // Statistics describes one gate. DelayedCount, RefusedCount and PassedCost are totals.
 type Statistics struct {

@@ -109,7 +109,7 @@ func (g *gate) initialize(resource Resource, config Config) {
 }
 
 func (g *gate) canRefuse() bool {
-	return g.resource != Handshakes && g.resource != WatchCreations && g.resource != Scans
+	return g.resource != Handshakes && g.resource != WatchCreations && g.resource != Events && g.resource != Scans
 }
 
 func (g *gate) isForHeavyCallers() bool { return g.resource == HeavyReads || g.resource == HeavyWrites }

@@ -42,6 +42,8 @@ func (b *tokenBucket) tryTake(cost int64) bool {
 	return true
 }
 
+func (b *tokenBucket) isLimited() bool { return b.earned.Load() != math.MaxInt64 }
+
 func (b *tokenBucket) refill(now time.Time) {
 	if !now.After(b.refilledAt) {
 		return

@@ -5,14 +5,19 @@ import (
 	"time"
 )
 
-// minMeteredCost is the work that a Meter collects before it pays.
-const minMeteredCost = 16 * operationBytes
+const (
+	// minMeteredCost is the work that a Meter collects before it pays.
+	minMeteredCost = 16 * operationBytes
+	// minMeteredBytes is the output that it collects on a saturated link. Each stream may exceed the link's rate by that much.
+	minMeteredBytes = 4 << 10
+)
 
 // Meter paces the work of a long call, such as the events of a watch stream. One goroutine uses it.
 type Meter struct {
 	controller *Controller
 	caller     Caller
-	unpaidCost int64
+	// unpaidCost is due at HeavyReads, and unpaidBytes at Events.
+	unpaidCost, unpaidBytes int64
 	// paidAt is a value of classifier.now.
 	paidAt int64
 }
@@ -32,6 +37,19 @@ func (m *Meter) Pay(ctx context.Context, cost int64) (hasWaited bool) {
 	return c.payForRead(ctx, m.caller, cost)
 }
 
+// PayForEvents is Pay for a watch response with byteCount bytes of events. It also blocks while the link has no room for them.
+func (m *Meter) PayForEvents(ctx context.Context, cost int64, byteCount int) (hasWaited bool) {
+	hasWaited = m.Pay(ctx, cost)
+	m.unpaidBytes += int64(byteCount)
+	// Without a limit the payments only measure the throughput, so they are as rare as those of Pay.
+	if byteCount == 0 || m.unpaidCost > 0 && (m.unpaidBytes < minMeteredBytes || !m.controller.IsLinkSaturated()) {
+		return hasWaited
+	}
+	demand := Demand{Events: m.unpaidBytes}
+	m.unpaidBytes = 0
+	return m.controller.payDebt(ctx, m.caller, demand) || hasWaited
+}
+
 // WaitForDebts blocks a heavy caller until its connection has paid what Charge has added. It never refuses.
 func (c *Controller) WaitForDebts(ctx context.Context, getCaller func() Caller) {
 	if c.gates[HeavyReads].waitingCount.Load() > 0 {
@@ -41,7 +59,12 @@ func (c *Controller) WaitForDebts(ctx context.Context, getCaller func() Caller) 
 
 func (c *Controller) payForRead(ctx context.Context, caller Caller, cost int64) (hasWaited bool) {
 	demand := Demand{HeavyReads: cost}
-	if c.Classify(caller, &demand); c.TryAdmit(&demand) {
+	c.Classify(caller, &demand)
+	return c.payDebt(ctx, caller, demand)
+}
+
+func (c *Controller) payDebt(ctx context.Context, caller Caller, demand Demand) (hasWaited bool) {
+	if c.TryAdmit(&demand) {
 		return false
 	}
 	isPaid := make(chan struct{})

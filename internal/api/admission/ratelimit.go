@@ -48,7 +48,8 @@ func (p *peakRate) observe(rate float64, isDisproved bool) {
 // rateLimit chooses the rate of a gate, which follows the throughput of the bottleneck behind it.
 // There is no limit until a delay lasts, and none again once the demand is well below it.
 type rateLimit struct {
-	rate float64
+	rate           float64
+	recoveryPeriod time.Duration
 	// history holds the gate's totals at each adjustment, oldest first.
 	history []costTotals
 	// aboveThresholdDuration and belowThresholdDuration are how long the delay has stayed above its threshold, or below it.
@@ -62,8 +63,8 @@ type costTotals struct {
 	passed float64
 }
 
-func newRateLimit(now time.Time) *rateLimit {
-	l := &rateLimit{rate: math.Inf(1), history: make([]costTotals, historyLength)}
+func newRateLimit(now time.Time, recoveryPeriod time.Duration) *rateLimit {
+	l := &rateLimit{rate: math.Inf(1), recoveryPeriod: recoveryPeriod, history: make([]costTotals, historyLength)}
 	for index := range l.history {
 		l.history[index].time = now.Add(time.Duration(index+1-historyLength) * adjustInterval)
 	}
@@ -103,9 +104,9 @@ func (l *rateLimit) adjustRate(target, onsetTime time.Duration, guaranteedRate f
 	switch {
 	case math.IsInf(l.rate, 1) && l.aboveThresholdDuration <= onsetTime:
 		return l.rate
-	case l.belowThresholdDuration >= 2*recoveryPeriod && l.rate >= 4*throughput:
+	case l.belowThresholdDuration >= 2*l.recoveryPeriod && l.rate >= 4*throughput:
 		l.rate = math.Inf(1)
-	case l.belowThresholdDuration >= recoveryPeriod:
+	case l.belowThresholdDuration >= l.recoveryPeriod:
 		l.rate *= recoveryFactor
 	case l.belowThresholdDuration > adjustInterval:
 		l.rate = max(l.rate, throughput) * probingFactor

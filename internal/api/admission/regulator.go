@@ -87,10 +87,10 @@ type regulator struct {
 	// windows holds the sample of each adjustment in the last throughputWindow, oldest first.
 	windows []timedSample
 
-	serving     *rateLimit
-	heavyReads  *heavyRate
-	heavyWrites writeRegulator
-	overloads   [resourceCount]overloadDetector
+	serving, events *rateLimit
+	heavyReads      *heavyRate
+	heavyWrites     writeRegulator
+	overloads       [resourceCount]overloadDetector
 	// unsaturatedAt is when the processors were last below saturatedUtilization.
 	unsaturatedAt time.Time
 	// usualWriteRate is this member's own, or an equal share of the cluster's, while apply keeps up.
@@ -98,8 +98,8 @@ type regulator struct {
 	// delayedWriteCount is that of the gate Apply at the last adjustment.
 	delayedWriteCount int64
 	// The measured capacities, in cost per second. That of apply is the whole cluster's.
-	processorCapacity, linkCapacity, applyCapacity peakRate
-	setupRates                                     [WatchCreations + 1]float64
+	processorCapacity, linkCapacity, eventCapacity, applyCapacity peakRate
+	setupRates                                                    [WatchCreations + 1]float64
 }
 
 type timedSample struct {
@@ -110,10 +110,11 @@ type timedSample struct {
 func newRegulator(c *Controller, config Config, now time.Time) *regulator {
 	r := &regulator{
 		gates: &c.gates, classifier: &c.classifier, createdAt: now, config: config,
-		processorCount: float64(runtime.GOMAXPROCS(0)), serving: newRateLimit(now), unsaturatedAt: now,
+		processorCount: float64(runtime.GOMAXPROCS(0)), serving: newRateLimit(now, recoveryPeriod), events: newRateLimit(now, eventRecoveryPeriod), unsaturatedAt: now,
 	}
 	r.heavyReads = newHeavyRate(&r.gates[HeavyReads], now, startReadRatePerCore*r.processorCount, minReadRatePerCore*r.processorCount)
 	r.gates[HeavyWrites].bucket.minCapacity = minWriteBurst
+	r.gates[Events].bucket.burstPeriod = eventBurstPeriod
 	r.heavyWrites = writeRegulator{heavyRate: newHeavyRate(&r.gates[HeavyWrites], now, startWriteRate, minWriteRate), gates: r.gates, reads: r.heavyReads, latencies: &c.commits, cluster: c.cluster, unlimitedAt: now}
 	r.resetDelays()
 	for resource := range r.setupRates {
@@ -163,6 +164,7 @@ func (r *regulator) observe(now time.Time, latest sample) {
 	seconds := now.Sub(earlier.time).Seconds()
 	utilization := r.measureUtilization(earlier)
 	r.adjustServingRate(now, utilization)
+	r.adjustEventRate(now)
 	r.adjustSlotCount(now, latestUtilization)
 	r.shedGeneralOverload(now)
 	r.adjustApplyWindow(now, float64(latest.apply.Cost-earlier.apply.Cost)/seconds, latest.apply.MemberCount)

@@ -98,6 +98,15 @@ func (e *Expirer) ObserveRefusedRenewals() {
 	e.timers.failover.refusedThrough = e.timers.position
 }
 
+// ObserveSaturatedLink records that the link to the clients loses and delays renewals and reconnections, so a silent
+// client may be alive. It acts as a refusal and as a lag, because the records that show lags cross that link too.
+func (e *Expirer) ObserveSaturatedLink() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	r := &e.timers.failover
+	r.refusedThrough, r.lagEnds[classFailover] = e.timers.position, e.timers.serving.now+maxGracePeriod
+}
+
 // ObserveUnreadRenewals is ObserveRefusedRenewals for the leases that the unread requests
 // of stream may name: those that it has renewed, and those that no stream has.
 func (e *Expirer) ObserveUnreadRenewals(stream *Stream) {

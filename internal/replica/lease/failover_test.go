@@ -102,6 +102,16 @@ func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
 	}
 }
 
+func TestSaturatedLinkDelaysAnExpiryWithinABound(t *testing.T) {
+	runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {
+		c.sleep(time.Second)
+		for elapsed := time.Duration(0); elapsed < 2*maxLagDelay; elapsed += time.Second {
+			c.sim.AfterFunc(elapsed, renewer.ObserveSaturatedLink)
+		}
+		c.requireExpiryAfter(shortTTL - time.Second + maxLagDelay)
+	})
+}
+
 func TestUnreadStreamMayHoldTheFirstRenewal(t *testing.T) {
 	runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {
 		c.sleep(time.Second)
