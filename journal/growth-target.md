@@ -42,7 +42,7 @@ The idle cluster of 35 had 77-86 / 133-158 for writes and 55-60 / 95-139 for rea
 
 No load with 40,000 connections was *sustained*, which needs a p99 of 150. The highest without an error was the quarter load.
 In the 10 minutes some shards of the generator fell behind by many seconds, which is part of those p99s; the median member's were 3,146 and 4,129. Afterwards 33 members had equal hashes, and two lost the connection of that call.
-The lost leases had no acknowledged renewal within their TTL, so they count as no wrong answer. Whether a member had received one in time was not traced; some clients needed 39 s to reconnect.
+The lost leases had no acknowledged renewal within their TTL, so they count as no wrong answer. Some clients needed 39 s to reconnect. [1.82](bugs/1.82-saturated-client-link-loses-leases.md) reproduces and fixes such losses on one machine.
 
 ## The bottleneck
 
@@ -75,7 +75,7 @@ Each level of the narrow trees added about 14 ms to a write, at a round trip of 
 | **Checkpoints on the highest IDs.** The lowest form the core, and an author moves 33 MB/s each way | Kept, and not measured alone. It favoured distant members, whose upload of 84 MB then filled their region's link for 48-72 s, against 7 s at home (10.44). They now rank last. |
 | Spaced responses to reads, and two followers for each core member | The results were lost |
 
-Not built: followers that submit batches and ask for read proofs directly at the core, which would remove the upward half of the levels' cost, and pacing of reads and events in favour of the log on a full link.
+Not built: followers that submit batches and ask for read proofs directly at the core, which would remove the upward half of the levels' cost. Events are [now paced](saturated-client-links.md) on a full link.
 
 ## One machine
 
@@ -91,6 +91,6 @@ At a load average of 70, the two of a distant region had failed their limits on 
 
 ## A member that returns to the core
 
-`TestStragglerStopsRacingUntilItsLinkRecovers` expects over 10 claims and gets 14; 3 of 16 seeds fail. In 6 of them the member sees an entry of a core member that it has not heard yet,
-takes that one for foreign, and halves its claims for 3 s. Counting no claimant as foreign for 250 ms after joining gave 23 claims, and 15 of 16 seeds passed.
-That change is not merged: with it, no fixed seed of the simulation draws the trigger "one slow link".
+`TestStragglerStopsRacingUntilItsLinkRecovers` expects over 10 claims and got 14; 3 of 16 seeds failed. In 6 of them the member saw an entry of a core member that it had not heard yet,
+took that one for foreign, and halved its claims for 3 s. Counting no claimant as foreign for 250 ms after joining gave 23 claims, and 15 of 16 seeds passed.
+With that change, no fixed seed of the simulation drew the trigger "one slow link". The triggers now take turns by seed, and the change is merged.

@@ -45,9 +45,10 @@ func newContention() contention {
 	}
 }
 
-// isForeign is false for a follower, which leaves foreign claimants to the core.
+// isForeign is false for a follower, which leaves foreign claimants to the core. It stays so
+// until a new core member knows the others: its parent's view omits those that briefly could not claim.
 func (p *protocol) isForeign(claimantID uint64) bool {
-	return !p.tree.isFollower() && p.group.isForeign(claimantID)
+	return !p.tree.isFollower() && p.now >= p.tree.role.introducedAt && p.group.isForeign(claimantID)
 }
 
 // isWonByClone reports whether another process with this member's ID has won s. It spends the same share of the budget.

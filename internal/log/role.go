@@ -34,6 +34,8 @@ type role struct {
 	leftCoreAt time.Duration
 	// A core member does not leave before stayUntil.
 	stayUntil time.Duration
+	// Until introducedAt, a member that has joined its parent's core may not have heard all members of it.
+	introducedAt time.Duration
 	// The core has had a vacancy since vacantSince, unless that is distantFuture.
 	vacantSince time.Duration
 	// vacancyDraw is uniform in [0, 1), and orders the followers that see the vacancy.
@@ -186,6 +188,9 @@ func (t *tree) joinCore() {
 	t.group.self.proposedThrough = t.host.describePace().highestOpen
 	if t.now-t.role.leftCoreAt < rejoinDelay || u.parent != nil && t.group.compareDistance(u.parent) > 0 {
 		t.role.stayUntil = t.now + rejoinDelay
+	}
+	if u.parent != nil {
+		t.role.introducedAt = t.now + racerTimeout
 	}
 	t.role.isFollower, t.role.isDistant, t.upstream, t.group.nextHeartbeatAt = false, false, upstream{}, t.now
 	t.reads.setProber(t.group.self.ID)

@@ -228,3 +228,14 @@ func TestLargeUpdateIsSplitWithAnnouncementsLast(t *testing.T) {
 		require.Equal(t, index == 2, len(parts[index].announcements) == 1)
 	}
 }
+
+// Its parent's view omits a core member that briefly cannot claim, whose entry would halve the new member's claims for foreignClaimantTimeout.
+func TestNewCoreMemberAwaitsHeartbeatsBeforeAClaimantIsForeign(t *testing.T) {
+	const unheardID = 3
+	p := newFollower(t)
+	p.setPeers([]Peer{{ID: testParentID}, {ID: unheardID}})
+	p.joinCore()
+	require.False(t, p.isForeign(unheardID))
+	p.now += racerTimeout
+	require.True(t, p.isForeign(unheardID))
+}

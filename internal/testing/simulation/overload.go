@@ -32,8 +32,12 @@ const (
 	admissionInterval    = 10 * time.Millisecond
 )
 
+// overloadTriggers take turns by seed, so that any four consecutive seeds cover them all.
+var overloadTriggers = [...]string{"burst", "store outage", "slow links", "one slow link"}
+
 // capLinks keeps the faults, so they also meet full queues.
-func (s *scenario) capLinks(random *rand.Rand) {
+func (s *scenario) capLinks(seed uint64, random *rand.Rand) {
+	s.OverloadTrigger = overloadTriggers[seed%uint64(len(overloadTriggers))]
 	if random.IntN(2) == 0 {
 		s.addFollowers(random)
 	}
@@ -148,7 +152,7 @@ func (w *simulatedCluster) checkRecoveryFromOverload(ctx context.Context) {
 	group.Go(func() error { return load.offerWrites(ctx, group) })
 	normalLatency := load.measureLatency(ctx)
 
-	trigger, duration := chooseOne(w.Random, "burst", "store outage", "slow links", "one slow link"), w.DrawDuration(time.Second, 6*time.Second)
+	trigger, duration := w.scenario.OverloadTrigger, w.DrawDuration(time.Second, 6*time.Second)
 	w.recorder.addCount("overload: "+trigger, 1)
 	w.recorder.tracef("overload: %s for %v", trigger, duration)
 	wait := func() { _ = w.Sleep(ctx, duration) } // ctx outlasts the check.

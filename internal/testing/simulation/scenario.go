@@ -43,6 +43,8 @@ type scenario struct {
 
 	// LinkRate applies to each member's link to its peers and the store.
 	LinkRate simlink.Rate
+	// OverloadTrigger is one of overloadTriggers, unless LinkRate is simlink.Unlimited.
+	OverloadTrigger string
 
 	ClientCount    int
 	KeyCount       int
@@ -147,7 +149,7 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 	case seed >= FirstDateJumpSeed:
 		s.focusOnDateJumps()
 	case seed >= FirstCappedSeed:
-		s.capLinks(random)
+		s.capLinks(seed, random)
 	case seed >= FirstFleetSeed:
 		s.addFollowers(random)
 	}
