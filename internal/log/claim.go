@@ -41,7 +41,7 @@ func (p *protocol) resolvePositions() {
 			p.sendEarlyReads(s)
 		}
 		if position <= fetchLimit && (s.isOccupied || !p.tree.reliesOnParent()) && !p.isPolled(s) && !p.isHeldByReplayWindow(s) &&
-			p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
+			!p.tree.awaitsEntryFromParent(s) && p.isDue(p.computeFetchTime(s)) && p.acquireFetch(s) {
 			isPrefixOnly := s.isUnidentified() && len(s.candidates) > 0 && p.prefersFingerprints()
 			p.fetch(s, isPrefixOnly)
 			if isPrefixOnly {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -21,6 +22,22 @@ type regionCluster struct {
 	oneWayDelay time.Duration
 	// inboundBytes is what regions other than 0 have received from other regions and the store.
 	inboundBytes int
+	// Those bytes pass from homeLink to farLink, unless they are nil.
+	homeLink, farLink *simlink.Link
+	streams           map[regionConnection]*simlink.Stream
+}
+
+type regionConnection struct {
+	senderID, receiverID uint64
+	isBulk               bool
+}
+
+// limitInboundRate makes all members outside region 0 share one link.
+func (c *regionCluster) limitInboundRate(rate simlink.Rate) {
+	if c.farLink == nil {
+		c.homeLink, c.farLink, c.streams = simlink.New(c.simulation), simlink.New(c.simulation), map[regionConnection]*simlink.Stream{}
+	}
+	c.farLink.SetRate(rate)
 }
 
 // regionClient is one member's transport and store.
@@ -30,9 +47,11 @@ type regionClient struct {
 	config  Config
 }
 
-func (c regionClient) SendBulk(receiverID uint64, data []byte) { c.Send(receiverID, data) }
+func (c regionClient) SendBulk(receiverID uint64, data []byte) { c.sendMessage(receiverID, data, true) }
 
-func (c regionClient) Send(receiverID uint64, data []byte) {
+func (c regionClient) Send(receiverID uint64, data []byte) { c.sendMessage(receiverID, data, false) }
+
+func (c regionClient) sendMessage(receiverID uint64, data []byte, isBulk bool) {
 	cluster := c.cluster
 	if cluster.regions[receiverID-1] == cluster.regions[c.config.MemberID-1] {
 		c.config.Transport.Send(receiverID, data)
@@ -41,7 +60,18 @@ func (c regionClient) Send(receiverID uint64, data []byte) {
 	if cluster.regions[receiverID-1] != 0 {
 		cluster.inboundBytes += len(data)
 	}
-	cluster.simulation.AfterFunc(cluster.oneWayDelay, func() { c.config.Transport.Send(receiverID, data) })
+	deliver := func() {
+		cluster.simulation.AfterFunc(cluster.oneWayDelay, func() { c.config.Transport.Send(receiverID, data) })
+	}
+	if cluster.farLink == nil || cluster.regions[receiverID-1] == 0 {
+		deliver()
+		return
+	}
+	connection := regionConnection{c.config.MemberID, receiverID, isBulk}
+	if cluster.streams[connection] == nil {
+		cluster.streams[connection] = simlink.NewStream(cluster.homeLink, cluster.farLink)
+	}
+	cluster.streams[connection].Write(len(data), deliver)
 }
 
 func (c regionClient) sendRequest(ctx context.Context, request func() ([]byte, error)) ([]byte, error) {
@@ -51,6 +81,14 @@ func (c regionClient) sendRequest(ctx context.Context, request func() ([]byte, e
 	_ = c.config.Scheduler.Sleep(ctx, c.cluster.oneWayDelay)
 	response, err := request()
 	c.cluster.inboundBytes += len(response)
+	if c.cluster.farLink != nil && len(response) > 0 {
+		stream, delivered := simlink.NewStream(c.cluster.homeLink, c.cluster.farLink), c.config.Scheduler.NewSignal()
+		defer stream.DiscardUnsent()
+		stream.Write(len(response), delivered.Notify)
+		if err := delivered.Wait(ctx, time.Hour); err != nil {
+			return nil, err
+		}
+	}
 	_ = c.config.Scheduler.Sleep(ctx, c.cluster.oneWayDelay)
 	return response, err
 }

@@ -31,6 +31,9 @@ func (d *downloads) remove(sentAt time.Duration) {
 // mayDownloadSpeculatively reports whether a GET of s, which is not known to be occupied, may ask for the whole
 // object. Otherwise it asks for the first bytes, and an entry that it finds costs a further round trip.
 func (p *protocol) mayDownloadSpeculatively(s *slot) bool {
+	if p.tree.isRegionCatchingUp() {
+		return false
+	}
 	maxAge := p.health.getLatency.getHedgeDelay()
 	if p.schedule.IsActive() {
 		maxAge = min(maxAge, max(maxSpeculationTime, 2*p.health.putLatency.p5))

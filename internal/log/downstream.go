@@ -54,7 +54,9 @@ func (t *tree) handleFollowerReport(sender *peerState, m followerReport) {
 	case report.isInCore:
 		report.state = getCoreState(slices.Contains(report.view.coreIDs, t.group.self.ID))
 	case u.parent == nil:
-	case t.isParentLate() || t.window.frontier >= t.window.committed+logformat.ClaimWindow:
+	case t.role.isDistant && t.isBehind() && t.host.describePace().isConsumerFull:
+		// The backlog is not the region's, so no follower may wait for this member.
+	case t.isParentLate() || t.isBehind():
 		report.state = parentDegraded
 	default:
 		report.state = u.parent.parent.report.state

@@ -298,7 +298,8 @@ func describeUndecodableObject(position uint64, cause error) error {
 
 func (p *protocol) adaptReadAhead(result fetchResult, isVacant bool) {
 	switch {
-	case isVacant && p.tailReader.readAhead > 0:
+	// A distant follower gets no 404 from a busy log, and would download each entry beside its parent's copy.
+	case (isVacant || p.tree.reliesOnParent() && p.tree.role.isDistant) && p.tailReader.readAhead > 0:
 		p.tailReader.readAhead--
 	case result.err != nil, p.tree.reliesOnParent():
 	case p.slots[result.Position] != nil && !p.slots[result.Position].isOpen:

@@ -71,8 +71,10 @@ func (f *flowControl) update(storeDelay time.Duration) {
 	}
 	var report queueReport
 	followers := f.tree.downstream.followers
-	if len(followers) > 1 {
-		report.treeDelay = f.measureSharedDelay(followers)
+	// The link to a distant region is not this member's, and must not slow the writes of the others.
+	isDistant := func(peer *peerState) bool { return f.group.compareDistance(peer) > 0 }
+	if near := slices.DeleteFunc(slices.Clone(followers), isDistant); len(near) > 1 {
+		report.treeDelay = f.measureSharedDelay(near)
 	}
 	var sharedDelay time.Duration
 	if parent := f.tree.upstream.parent; parent != nil {

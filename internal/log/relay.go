@@ -17,7 +17,7 @@ const (
 )
 
 // relay passes entries to a member that the store does not answer, or answers with 404. It cannot
-// fetch those whose batches it never received, such as a foreign claimant's.
+// fetch those whose batches it never received, such as a foreign claimant's. It also serves a region's catch-up.
 type relay struct {
 	*stepContext
 	window    *window
@@ -43,11 +43,12 @@ func (r *relay) addEntry(entry logformat.Entry) {
 }
 
 // requestEntries asks a peer for the entries up to peerCommitted that this member lacks.
-func (r *relay) requestEntries(peerID, peerCommitted uint64) {
+func (r *relay) requestEntries(peerID, peerCommitted uint64, isParent bool) {
 	// The store can answer enough requests to count as healthy, and still fail each GET of the entry that blocks the prefix.
 	next := r.window.slots[r.window.committed+1]
 	isBlocked := next != nil && next.entry == nil && next.fetches.count >= relayFetchCount && next.fetches.inFlightCount == 0 &&
 		(!next.awaitsMessages || next.fetches.lastSentAt >= next.fetchAt)
+	isBlocked = isBlocked || isParent && next != nil && next.entry == nil && next.awaitsRelay
 	if !isBlocked && !r.health.isFailing(r.now) && !r.checker.IsNextEntryMissing() || r.now < r.lastRequestAt+relayRequestInterval {
 		return
 	}

@@ -48,6 +48,7 @@ func (p *protocol) describePace() pace {
 		putP5: p.health.putLatency.p5, putHedgeDelay: p.health.putLatency.getHedgeDelay(), writeCommittedAt: p.writes.committedAt,
 		growthRate: p.growth.bytesPerSecond, meanEntryBytes: p.growth.meanEntryBytes, queueMargin: p.flow.getMargin(), isCongested: p.flow.own.IsCongested(),
 		sharedQueueMargin: p.flow.shared.GetMargin(), isGroupSaturated: p.flow.shared.IsSaturated(), isStalled: p.isPrefixOverdue(0),
+		isConsumerFull: p.isConsumerFull,
 	}
 }
 
@@ -185,7 +186,7 @@ func (p *protocol) handleHeartbeat(sender *peerState, m heartbeat) {
 	}
 	p.observeOccupied(m.committed)
 	if sender.isBidirectional {
-		p.relay.requestEntries(sender.ID, m.committed)
+		p.relay.requestEntries(sender.ID, m.committed, false)
 	}
 }
 

@@ -41,6 +41,9 @@ type slot struct {
 	// fetchAt is when the entry of an occupied position should first be fetched. If awaitsMessages, the margin for the queues is added.
 	fetchAt        time.Duration
 	awaitsMessages bool
+	// awaitsRelay means that the parent is asked for the entry instead of the store, until relayDueAt.
+	awaitsRelay bool
+	relayDueAt  time.Duration
 
 	// isOpen means that the group is racing for the position, since openedAt.
 	isOpen          bool

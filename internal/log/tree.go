@@ -66,6 +66,8 @@ type pace struct {
 	isCongested, isGroupSaturated  bool
 	// isStalled means that no claim succeeds. Members that have not yet tried then only look healthier than the others.
 	isStalled bool
+	// isConsumerFull means that apply holds back the committed prefix.
+	isConsumerFull bool
 }
 
 func (t *tree) checkInvariants() {

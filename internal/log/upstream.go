@@ -29,6 +29,8 @@ type upstream struct {
 	orphanedAt time.Duration
 	// changedAt is when the member attached to parent.
 	changedAt time.Duration
+	// catchUpUntil is regionCatchUpPeriod after this member was last distant and behind.
+	catchUpUntil time.Duration
 	// candidates are the possible parents, the preferred one first.
 	candidates []*peerState
 	queriedAt  time.Duration
@@ -47,6 +49,8 @@ type upstream struct {
 type parentLink struct {
 	report     parentReport
 	reportedAt time.Duration
+	// advancedAt is when a report last showed a higher committed position.
+	advancedAt time.Duration
 	// askedAt is when the oldest unanswered followerReport was sent, or distantFuture.
 	askedAt time.Duration
 	// roundTrip is the smoothed time until a parentReport, and deviation its mean deviation.
@@ -78,6 +82,8 @@ func (t *tree) getParentState(peer *peerState) parentState {
 	switch {
 	case peer.isRefuted, t.now-l.reportedAt >= linkTimeout+queueDelay, !l.report.isInCore && peer.ID > t.group.self.ID:
 		return parentDetached
+	case l.report.state == parentDegraded && t.sharesBacklogWith(peer):
+		return parentHealthy
 	case l.askedAt != distantFuture && t.isDue(l.askedAt+minReplyTimeout+4*l.roundTrip+queueDelay):
 		return min(l.report.state, parentDegraded)
 	}
@@ -86,6 +92,7 @@ func (t *tree) getParentState(peer *peerState) parentState {
 
 // updateUpstream selects the parent, and sends the reports and queries that are due.
 func (t *tree) updateUpstream() {
+	t.updateRegionCatchUp()
 	u := &t.upstream
 	isReportDue := t.isDue(t.group.nextHeartbeatAt)
 	if isReportDue || u.candidates == nil {
@@ -104,6 +111,7 @@ func (t *tree) updateUpstream() {
 		isSettled := state == bestState && state < parentHealthy || t.now < u.changedAt+dwellFactor*t.getQueueDelay()
 		// In a stall, all followers would move to the last member to notice it.
 		isSettled = isSettled || best != nil && best.committed <= t.window.committed && u.parent.parent.report.state == state && t.host.describePace().isStalled
+		isSettled = isSettled && (!t.sharesBacklogWith(best) || t.sharesBacklogWith(u.parent))
 		if state > bestState || isSettled && state > parentDetached {
 			best, bestState = u.parent, state
 		}
@@ -208,6 +216,9 @@ func (t *tree) handleParentReport(sender *peerState, m parentReport) {
 		maxSample += sender.distance.GetRoundTrip()
 	}
 	l.observeRoundTrip(min(max(sample, 1), maxSample))
+	if m.committed > l.report.committed {
+		l.advancedAt = t.now
+	}
 	l.report, l.reportedAt, l.askedAt, sender.committed = m, t.now, distantFuture, m.committed
 	if u := &t.upstream; sender == u.parent {
 		if m.state != parentDetached {
@@ -215,7 +226,7 @@ func (t *tree) handleParentReport(sender *peerState, m parentReport) {
 		}
 		t.window.observeOccupied(m.committed)
 	}
-	t.relay.requestEntries(sender.ID, m.committed)
+	t.relay.requestEntries(sender.ID, m.committed, sender == t.upstream.parent)
 }
 
 // handleOpening times the next submission to arrive just before the parent passes batches on.
@@ -233,7 +244,7 @@ func (t *tree) submitBatches(hasDemand bool) {
 	u := &t.upstream
 	isOvertaken := u.isOvertaken
 	u.isOvertaken = false
-	if u.parent == nil || t.window.frontier >= t.window.committed+logformat.ClaimWindow {
+	if u.parent == nil || t.isBehind() {
 		return
 	}
 	// The parent sees to a batch that it has received, so one is sent again only in case it was lost.

@@ -30,7 +30,7 @@ var orderingBugs = []bug{
 
 	// Followers.
 	{"follower-takes-parent-report-as-barrier", "promise [35]", []substitution{{"log/upstream.go",
-		"t.relay.requestEntries(sender.ID, m.committed)", "t.reads.(*barriers).addProof(t.reads.(*barriers).sealEpoch(), m.committed)"}}},
+		"t.relay.requestEntries(sender.ID, m.committed, sender == t.upstream.parent)", "t.reads.(*barriers).addProof(t.reads.(*barriers).sealEpoch(), m.committed)"}}},
 	{"follower-is-told-of-claim-as-entry", "promise [12]", []substitution{{"log/claim.go",
 		"p.group.broadcast(notice)", "p.group.broadcast(notice)\n\tp.tree.observeEntry(request.entry)"}}},
 	{"follower-proof-from-earlier-evidence", "promise [35]", []substitution{{"log/prober.go",
