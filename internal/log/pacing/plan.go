@@ -44,8 +44,9 @@ const (
 	contendedProbeSlowdown = 2
 	// minPollCount is the fewest polls that each group needs for each foreign position.
 	minPollCount = 2.5
-	// A lost race in a mirror takes four round trips: the PUT, the wait for the winner's copy, a GET of it, and the check of the markers.
-	mirroredLatencyDivisor = 4
+	// A lost race in a mirror takes four round trips, and a second racer hedges only one of a claim's three.
+	// So a short stall, which raises the latency of all three, must not halve the rate of positions.
+	mirroredLatencyDivisor = 8
 	// mirroredShare of the openings remains in a mirror, where each has a second PUT. journal/mirrored-log.md has the trade-off.
 	mirroredShare = 0.84
 	// outlierFactor is how far above the group's slowdown a member's own makes it leave the races.
