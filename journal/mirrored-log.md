@@ -37,7 +37,9 @@ A position is vacant in both only until its claim reaches the head, so a read wa
 | Read | 10.8 / 15.0 | 10.1 / 15.3 | 10.5 / 15.3 | 9.7 / 16.1 | 9.8 / 16.7 |
 
 If only the head has the entry, the read looks in the tail once more, and then copies the entry. Two immediate repeats exceeded the GET budget of members without peer links.
-The first version never wrote during a read, and took the marker and the register as proof of the vacancy. A tail that had lost only its newest objects then gave stale reads. Tools still read that way, as do members without an answer from the head.
+The first version never wrote during a read, and took the marker and the register as proof of the vacancy. A tail that had lost only its newest objects then gave stale reads.
+The second kept that proof for a head that was late or a copy that failed, so that reads would continue. A gradual deletion of the tail under load gave 9-16 stale reads in each of four runs (10.25).
+Now such a read fails and is repeated. So a member that cannot reach the head reads through its peers, and reads wait for the failover if an entry is stuck in the head. Keeping the proof for a head that seems to have failed was rejected: it seems so after each pause.
 
 ## Pacing
 

@@ -16,12 +16,15 @@ import (
 
 const (
 	registerPrefix = "survivors/"
-	// The register replaces an answer of the head that is later than the tail's by minHeadDelay, plus latencyFactor times the tail's latency.
+	// The register replaces a check of the head that is later than the tail's by minHeadDelay, plus latencyFactor times the tail's latency.
 	minHeadDelay = 50 * time.Millisecond
 )
 
-// errFailedOver has a request repeated in the survivor.
-var errFailedOver = errors.New("the chain has a survivor")
+var (
+	// errFailedOver has a request repeated in the survivor.
+	errFailedOver      = errors.New("the chain has a survivor")
+	errHeadUnreachable = errors.New("the head of the log is unreachable, and the chain has no survivor yet")
+)
 
 type registerObject struct {
 	FormatVersion int               `json:"format_version"`
@@ -139,7 +142,7 @@ func (c *chain) confirmTail(ctx context.Context, urgency checkUrgency, headAgree
 		return err
 	}
 	if headAgrees {
-		headContext, cancel := c.limitWaitForHead(ctx, sentAt)
+		headContext, cancel := c.store.tasks.WithTimeout(ctx, minHeadDelay+latencyFactor*(c.store.tasks.Now()-sentAt))
 		defer cancel()
 		if head.waitForMarker(headContext, headCheck) == nil {
 			return nil
@@ -152,11 +155,6 @@ func (c *chain) confirmTail(ctx context.Context, urgency checkUrgency, headAgree
 		return errFailedOver
 	}
 	return nil
-}
-
-// limitWaitForHead follows the tail's answer to a request that was sent to both buckets at sentAt.
-func (c *chain) limitWaitForHead(ctx context.Context, sentAt time.Duration) (context.Context, context.CancelFunc) {
-	return c.store.tasks.WithTimeout(ctx, minHeadDelay+latencyFactor*(c.store.tasks.Now()-sentAt))
 }
 
 // createEntry returns nil or objectstore.ErrExists only for what the deciding bucket holds.
@@ -206,7 +204,8 @@ func (c *chain) copyEntry(ctx context.Context, key string) error {
 
 // readEntry reads key in the deciding bucket.
 //
-// An entry in the tail is in an intact head too. A 404 of the tail says nothing of the head, which may have become the survivor.
+// An entry in the tail is in an intact head too. A position is vacant only if both buckets say so:
+// the head may have become the survivor, or the tail may have lost single objects before its marker.
 func (c *chain) readEntry(ctx context.Context, key string, read request) error {
 	return c.execute(ctx, checkShared, func(ctx context.Context) (bool, error) {
 		s, sentAt := c.store, c.store.tasks.Now()
@@ -214,63 +213,55 @@ func (c *chain) readEntry(ctx context.Context, key string, read request) error {
 		headAnswered := s.tasks.NewLatch()
 		// The probe outlives a read that finds the entry, because a cancellation would close its connection.
 		s.startRequest(func(ctx context.Context) {
-			if headErr = errFailedOver; !c.getHead().hasFailed() {
+			if headErr = errHeadUnreachable; !c.getHead().isUnreachable() {
 				headErr = c.getHead().probeKey(ctx, key)
 			}
 			headAnswered.Open()
 		})
-		err := c.getTail().sendUnlessLost(ctx, nil, read)
-		if !errors.Is(err, objectstore.ErrNotFound) {
+		if err := c.getTail().sendUnlessLost(ctx, nil, read); !errors.Is(err, objectstore.ErrNotFound) {
 			return true, err
 		}
 		tailLatency := s.tasks.Now() - sentAt
-		headContext, cancel := c.limitWaitForHead(ctx, sentAt)
-		defer cancel()
-		if s.config.Role != RoleMember && !c.getHead().hasFailed() {
-			// A command can wait, and would report an entry that the tail has lost as a gap.
-			if err := headAnswered.Wait(ctx); err != nil {
-				return false, err
-			} else if !isAnswer(headErr) {
-				return false, headErr
-			}
-		} else if headAnswered.Wait(headContext) != nil {
+		if err := headAnswered.Wait(ctx); err != nil {
 			return false, err
+		} else if headErr != nil {
+			return true, headErr
 		}
-		if headErr == nil {
-			if err = c.readCopy(ctx, key, read, 2*tailLatency); errors.Is(err, objectstore.ErrNotFound) && s.config.Role == RoleReader {
-				return false, c.readUncopiedEntry(ctx, key, read)
-			}
-			return err == nil, err
+		switch err := c.readCopy(ctx, read, 2*tailLatency); {
+		case !errors.Is(err, objectstore.ErrNotFound):
+			return true, err
+		case s.config.Role == RoleReader:
+			return false, c.readUncopiedEntry(ctx, key, read)
+		default:
+			return true, c.repairCopy(ctx, key, read)
 		}
-		return errors.Is(headErr, objectstore.ErrNotFound), err
 	}, func(ctx context.Context, sole link) error { return sole.sendUnlessLost(ctx, nil, read) })
 }
 
 // readCopy reads the tail again for an entry that only the head had. Its copy usually arrives within copyDelay.
-// Otherwise a process that may write copies it, which also repairs a tail that has lost some of its objects.
-func (c *chain) readCopy(ctx context.Context, key string, read request, copyDelay time.Duration) error {
-	s := c.store
-	if err := s.tasks.Sleep(ctx, copyDelay); err != nil {
-		return err
-	}
-	err := c.getTail().sendUnlessLost(ctx, nil, read)
-	if !errors.Is(err, objectstore.ErrNotFound) || s.config.Role == RoleReader {
-		return err
-	}
-	// Reads must continue while the store drops writes.
-	copyContext, cancel := s.tasks.WithTimeout(ctx, minFailureTimeout+latencyFactor*copyDelay)
-	defer cancel()
-	if isCopied := c.copyEntry(copyContext, key) == nil; !isCopied {
+func (c *chain) readCopy(ctx context.Context, read request, copyDelay time.Duration) error {
+	if err := c.store.tasks.Sleep(ctx, copyDelay); err != nil {
 		return err
 	}
 	return c.getTail().sendUnlessLost(ctx, nil, read)
+}
+
+// repairCopy copies and reads an entry whose winner has died, or that the tail has lost. It never reports a vacancy.
+func (c *chain) repairCopy(ctx context.Context, key string, read request) error {
+	if err := c.copyEntry(ctx, key); err != nil {
+		return err
+	}
+	if err := c.getTail().sendUnlessLost(ctx, nil, read); !errors.Is(err, objectstore.ErrNotFound) {
+		return err
+	}
+	return fmt.Errorf("%s was deleted from log store %s after its copy", key, c.Tail.URL)
 }
 
 // readUncopiedEntry reads the head for a process that cannot copy. A member that starts would decide that entry, and it may be
 // an acknowledged one that the tail has lost. Running members first get reportDelay to copy it, or to choose a survivor.
 func (c *chain) readUncopiedEntry(ctx context.Context, key string, read request) error {
 	if !c.lacksCopies.Load() {
-		if err := c.readCopy(ctx, key, read, reportDelay); !errors.Is(err, objectstore.ErrNotFound) {
+		if err := c.readCopy(ctx, read, reportDelay); !errors.Is(err, objectstore.ErrNotFound) {
 			return err
 		}
 		if !c.lacksCopies.Swap(true) {

@@ -40,6 +40,43 @@ func TestMemberRepairsTailThatLostOneEntry(t *testing.T) {
 	})
 }
 
+func TestEntryThatTailLostIsNeverVacant(t *testing.T) {
+	failRequests := func(failed simstore.Operation) func(simstore.Operation, string) *simstore.Outcome {
+		return func(operation simstore.Operation, key string) *simstore.Outcome {
+			if operation != failed || key != firstKey {
+				return nil
+			}
+			return &simstore.Outcome{DropRequest: true, Err: simstore.ErrConnectionReset}
+		}
+	}
+	for name, inject := range map[string]func(*fixture, *process){
+		"failed probe": func(_ *fixture, p *process) { p.clients[headURL].Intercept = failRequests(simstore.OperationGet) },
+		"failed copy":  func(_ *fixture, p *process) { p.clients[tailURL].Intercept = failRequests(simstore.OperationCreate) },
+		"slow head": func(f *fixture, _ *process) {
+			f.buckets[headURL].DrawLatency = func() time.Duration { return 400 * time.Millisecond }
+		},
+		"bad link to the head": func(f *fixture, p *process) {
+			p.clients[headURL].Outage = simstore.OutageRefuse
+			f.sleep(2 * time.Second)
+		},
+		"deleted copy": func(f *fixture, p *process) {
+			p.clients[tailURL].Intercept = func(simstore.Operation, string) *simstore.Outcome {
+				f.buckets[tailURL].Remove(firstKey)
+				return nil
+			}
+		},
+	} {
+		runFixture(t, func(f *fixture) {
+			p := f.startMembers(3)[0]
+			f.createEntries(p, 1, 1)
+			f.buckets[tailURL].Remove(firstKey)
+			inject(f, p)
+			_, err := p.Get(f.ctx, firstKey)
+			assert.NotErrorIs(t, err, objectstore.ErrNotFound, name)
+		})
+	}
+}
+
 func TestReaderFindsEntriesThatTailLost(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.createEntries(f.startProcess(RoleWriter), 1, 6)
