@@ -17,13 +17,15 @@ var mirrorBugs = []bug{
 	{"mirror-loser-copies-own-entry", "promise 1|promise 2", []substitution{{chainPath,
 		"err = c.completeCopy(ctx, key, c.store.tasks.Now()-sentAt)", "_ = sentAt\n			err = c.getTail().createObject(ctx, key, body)"}}},
 	{"mirror-probes-only-tail", "promise 3|no guard fires", []substitution{{chainPath,
-		"		} else if headErr != nil {\n			return true, headErr", "		} else if true {\n			return true, objectstore.ErrNotFound"}}},
+		"		} else if headErr != nil {\n			return true, headErr", "		} else if headErr != nil || true {\n			return true, objectstore.ErrNotFound"}}},
 	{"mirror-trusts-earlier-check", "promise 1|promise 2", []substitution{{"log/logstore/mirror/marker.go",
 		"	if urgency == checkShared {\n", "	if s.tasks.Now()-m.readAt < 1500*time.Millisecond {\n		return m.lastAnswered\n	}\n	if urgency == checkShared {\n"}}},
 	{"mirror-trusts-dispensable-chain", "promise 1|promise 2", []substitution{{"log/retention/pins.go",
 		"return p.logStore.IsDispensable(ctx, segment*segmentSize)", "return false, nil"}}},
-	{"mirror-skips-register", "promise 3|no guard fires", []substitution{{chainPath,
-		"	if err := c.readRegister(ctx); err != nil {\n		return err\n	}\n", ""}}},
+	{"mirror-skips-register", "promise 3|no guard fires", []substitution{
+		{chainPath, "	if err := c.readRegister(ctx); err != nil {\n		return err\n	}\n", ""},
+		// Only listings need the register alone, and a GET confirms their end.
+		{chainPath, "			return true, headErr\n", "			return false, objectstore.ErrNotFound\n"}}},
 	{"mirror-ignores-lost-marker", "promise 1|promise 3|no guard fires|redundancy", []substitution{{"log/logstore/mirror/bucket.go",
 		"&& marker.id != l.id", "&& marker.id != l.id && false"}}},
 	{"mirror-assumes-own-survivor", "promise 1|promise 2|promise 3|no guard fires", []substitution{
