@@ -132,6 +132,12 @@ func (t *tree) leaveCoreIfSurplus() {
 	}
 	t.role = role{isFollower: true, isDistant: t.role.isDistant, leftCoreAt: t.now, vacantSince: distantFuture}
 	t.group.clearMesh()
+	// To a follower, a claim shows that the racers have a batch. This member's own claims do not, if it raced alone.
+	for _, batch := range t.pool.ownBatches {
+		if !batch.isDecided {
+			batch.claimCount = 0
+		}
+	}
 	t.counters.CoreExitCount++
 	t.logger.Debug("this member follows the core of its group")
 }
