@@ -94,3 +94,10 @@ At a load average of 70, the two of a distant region had failed their limits on 
 `TestStragglerStopsRacingUntilItsLinkRecovers` expects over 10 claims and got 14; 3 of 16 seeds failed. In 6 of them the member saw an entry of a core member that it had not heard yet,
 took that one for foreign, and halved its claims for 3 s. Counting no claimant as foreign for 250 ms after joining gave 23 claims, and 15 of 16 seeds passed.
 With that change, no fixed seed of the simulation drew the trigger "one slow link". The triggers now take turns by seed, and the change is merged.
+
+## A member that leaves the core at once
+
+When the whole core of 24 members died, the slowest write took 590-680 ms in 38 of 40 seeds, and 1,301 and 1,484 ms in two. `TestTreeFaultsKeepBudgetAndLatency` allows 1,500.
+In the traced seed an orphan had joined the core, claimed alone, lost, and left as surplus within 100 ms. As a follower it took its own claim as proof that the racers had the batch, and waited over a second to submit it.
+
+A first guess, a lower age from which a new parent gets all batches, changed nothing. A member now forgets the claims of its undecided batches when it leaves the core: 593-680 ms in all 40 seeds.

@@ -42,8 +42,10 @@ The VMs' logs do not show which cause applied there. In the run of 10 minutes th
 
 | Leases lost | Before | After |
 |---|---|---|
-| Case A | 5; 0 in a run of 50 s | 0 |
-| Case B | 199; 125 | 0 |
+| Case A | 5; 0 in a run of 50 s | 0; 0 |
+| Case B | 199; 125 | 0; 0 |
+
+The first run after the change had an untuned gate. Both precede one addition: a saturated member delays its own expiries by a minute, without reading its mark from the store.
 
 Case C shows what the gate gains by itself, because no version loses a lease there. Times are in ms.
 

@@ -23,7 +23,7 @@ The other asked every possible parent for the missing entries, so each core memb
 
 Member processes on a shared machine at a load average of 190, one run each. After the cut, the distant members were normal again in 13 s, and no home write failed. After the store's stall that took 9 s.
 The link's spare 3.4 MB/s needs 2.4 s for the backlog of the cut, so **the target of 5 s is missed**: all members download until they know that they are distant and behind, and new entries add to the backlog.
-After the cut, the distant clients' keep-alive channels still closed.
+The independent check measured 19-24 s, with up to nine distant members, a paused parent, or a restart of all six. After the cut, the distant clients' keep-alive channels still closed.
 
 **Test.** `TestDistantRegionCatchesUpOverOneSharedLink`, in simulated time.
 
