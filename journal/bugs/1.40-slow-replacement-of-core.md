@@ -1,6 +1,6 @@
 # 1.40 Writes take up to 1.9 s when the whole core loses the store
 
-Status: open; two attempts failed and were undone
+Status: no longer shows, for an unknown reason; two attempts at a fix failed and were undone
 
 ## Found by
 
@@ -39,4 +39,4 @@ None.
 
 ## Test
 
-`TestCoreWithoutStoreIsReplacedInTimeOnEverySeed` in `internal/log` is expected to fail.
+`TestCoreWithoutStoreIsReplacedInTimeOnEverySeed` in `internal/log` requires the limit on 96 seeds.
