@@ -126,6 +126,8 @@ The budget is far below the demand. *Extrapolated:* at 1x with 20 GB, about 22,0
 the two members whose logs were read had their index after 8 s and served after 31-32 s. Before that wipe, seven partial members had failed two thirds of all calls, **writes included**.
 No answer was wrong. The run ended before its check of the leases. [One member with 50 million keys](many-keys.md#a-wipe) also refused writes while its reads exceeded the budget.
 
+**Question for separate machines.** Seven members with 20 GB use all 32 cores and the one disk. Do their watches also need minutes to resume when each member has its own?
+
 ### Not measured
 
 - Any of the above on an idle machine, or after hours of overwrites.
