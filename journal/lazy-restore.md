@@ -63,73 +63,86 @@ The bottleneck is now the apply goroutine, at 4-5 µs a write on that machine; t
 
 ## Measurements
 
-Each figure is from one run on a **shared** AMD EPYC machine with 32 cores. The data was freshly loaded, so its index has 0.73 GB.
+The machine is an otherwise idle AMD EPYC with 32 cores and 128 GiB, unless a passage says so. The data was freshly loaded, so its index has 0.73 GB.
 *Extrapolated:* the 1.05 GB of a steady state add 2.6 s at 125 MB/s, and 0.4 s at 750 MB/s.
 
 ### One member
 
-20 GB under the writes of 1x, with 8 cores for the member. A second run with the same `--store-dir` needs no preload.
+20 GB under the writes of 1x, with 8 cores for the member and its files on tmpfs. A second run with the same `--store-dir` needs no preload.
 
 ```sh
-printf '%s\n' 'writes 1' 'wait uploaded a checkpoint' 'sleep 20s' 'link 1045' 'wipe ./tailrace' 'load slow 1 3s 110s 0s' |
-    sudo go run ./internal/dev/testbed --steps --tool ./tailrace --data-size 20GB --store-dir /dev/shm/bucket --heap-warm-up-scale 0 --output-dir results \
+printf '%s\n' 'writes 1' 'wait uploaded a checkpoint' 'sleep 20s' 'link 1045' 'wipe ./tailrace' 'load slow 1 10s 95s 0s' |
+    sudo go run ./internal/dev/testbed --steps --tool ./tailrace --data-size 20GB --dir /dev/shm --store-dir /dev/shm/bucket --heap-warm-up-scale 0 --output-dir results \
     --init-flags '--recovery-window 0' --member-flags '--memory-mib 16384 --log-retention 30s'
 ```
 
-| Link, MB/s | Load average | Index and open, s | Writes replayed | Serves after, s | Target, s |
+| Link, MB/s | Writes replayed | Start, index and open, s | Replay, s | Serves after, s | Target, s |
 |---|---|---|---|---|---|
-| 125 | 50 | 7.9 | 649,000 | 13.4 | 15 |
-| 125 | 65 | 7.4 | 881,000 | 14.5 | 15 |
-| 750 | 65 | 2.8 | 748,000 | **9.1** | 7 |
-| Uncapped, without new writes | 30; 65 | 2.9; 4.3 | 673,000 | 5.9; 8.5 | |
+| 125 | 517,000 | 7.7 | 4.0 | 11.8 | 15 |
+| 750 | 414,000 | 3.4 | 3.4 | 6.9 | 7 |
+| 750 | 505,000 | 3.4 | 3.8 | **7.3** | 7 |
+| 750 | 601,000 | 3.5 | 4.0 | **7.6** | 7 |
 
-Before these changes, and just after a bulk load, it took 68 s at 125 MB/s; behind 290 s of log, 18 s at 750 MB/s on an idle machine.
-**7 s at 750 MB/s is not shown.** The start takes 0.8 s of sequential requests, the index 1.4 s, the two opens 0.5 s, and the replay the rest. No run on an idle machine has finished.
-A wipe within a minute of a bulk load is slower: its last 30 s, with over 4 million keys, took about 17 s to replay.
+**7 s at 750 MB/s holds only behind about 45 s of log.** Each further 100,000 writes add 0.35 s, so the 90 s before a checkpoint is stored would take an extrapolated 8.3 s.
+Nothing was changed for that, and the replay was not profiled on this machine. With a load average of 50-65, it took 13.4 and 14.5 s at 125 MB/s (649,000 and 881,000 writes), and 9.1 s at 750 MB/s (748,000).
+Before the changes to the replay, and just after a bulk load, it took 68 s at 125 MB/s. A wipe within a minute of a bulk load is still slower: its last 30 s, with over 4 million keys, took about 17 s to replay.
 
-- **All data was local** after 122 s in the first row, which is 1.21 times its 12.6 GB at 125 MB/s.
-- **The next checkpoint** took 41 and 43 s on an uncapped link, where the restored member was the only author. The store copied 8.3 GB, and the member uploaded 1.1 GB.
-
-Under its share of 1x the member had no error. These are medians of the generator's p99 over each 12 s, from 15 s after the first answer, with the worst second:
-
-| Run | Write p99, ms | Read p99, ms |
-|---|---|---|
-| First row, where a read fetched its value after its barrier | 78-97; 149 | 77-145; 186 |
-| Second row, in the 12 s at its end | 82; 98 | 84; 91 |
-| Second row, in the 24 s before | **107-191; 704** | **110-183; 802** |
-
-The second row's reads are no slower than its writes. *Inferred:* the machine caused its slow seconds, because the writes suffered alike and the generator lagged by 11 ms.
+| Under its share of 1x; one run each | 125 MB/s | 750 MB/s | Target |
+|---|---|---|---|
+| Write p99, ms | 79 | 84 | 100 |
+| Read p99, ms | 82 | 81 | 150 |
+| Errors | 0 in 95 s | 0 in 25 s | 0 |
+| All data local, s | 121, which is 1.19 times 12.6 GB at the link's rate | 25 | 1.25 times, on the slow link |
+| Next checkpoint after that, s; the uplink is uncapped | 41 | 29 | 60 |
 
 ### All members
 
-Seven members with 2 GB at 0.3x, on links of 37.5 MB/s and a machine with a load average of about 80:
+Seven members with 20 GB at 1x, on links of 125 MB/s. The store's objects and two members' files were on tmpfs, and five members shared one disk. The store came from a run like the one above.
 
 ```sh
-sudo go run ./internal/dev/testbed wipe --processors 3 --data-size 2GB --scale 0.3 --link-mbps 300 --duration 70s \
-    --load-flags '--clients 1000 --watches 20000' --member-flags '--checkpoint-interval 20s --memory-mib 2048'
+sudo go run ./internal/dev/testbed wipe --data-size 20GB --dir /var/tmp --store-dir /dev/shm/bucket --wipe-at 15s --duration 215s --member-flags '--memory-mib 8192 --log-retention 30s'
 ```
 
-All served after 5.5-6.2 s, and had all data after 57-76 s. That was before the change of the download's window. The next checkpoint was stored 20 s after the first member was whole: 1,123 of its 1,311 MB were copied.
-No lease was lost, no answer was wrong, and the hashes agreed.
+**Both runs saturated the machine**: 0-13% of its processor time was idle. In the second, which has the fix of [6.52](bugs/6.52-resuming-watches-exhaust-response-memory.md), the disk was saturated too,
+with 12-56% of the time waiting for it from 60 s on. The members were partial before the wipe as well, so the baseline is the time after the download.
 
-| Seconds after the start | Failed reads a second, of 18,000 | Read p99, ms | Write p99, ms |
-|---|---|---|---|
-| 7-17 | 3,993 | 4,784 | 2,228 |
-| 17-27 | 2,225 | 4,719 | 1,491 |
-| 27-37 | 849 | 4,522 | 524 |
-| 37-47 | 126 | 3,604 | 279 |
-| 47-57 | 0 | 205 | 170 |
+| | First run | Second run |
+|---|---|---|
+| Index and open, s | 8.0-8.4 | 8.2-8.6 |
+| First answer, s | 15.6-16.3 | 16.9-17.6 |
+| Writes fail after that, for | 8 s | 8-14 s. Another 9,000 failed at 60-110 s, when members fell behind the log |
+| Leases lost, of 4,000, with a reconnect period of 20 s | 0 | 0 |
+| Wrong answers | 0; equal hashes | 0; hashes not compared |
+| All data local, s | 126-133, which is 1.28-1.34 times 12.3 GB at the link's rate | 132-159 |
+| Next checkpoint, s after the first and the last member was whole | 38 and 31 | Not reached |
+| Median of range reads, ms | 720 | 94 |
+| **Time to resume a client's watches** | Median 166 s | p99 123 s. 2,643 of 4,000 streams were behind at the end |
+| GETs a second at the store, during the download | Up to 5,000 | Up to 5,000, and 5,600 once |
+| The same in the busiest second of the replay | **5,600** | **6,650** |
 
-The budget is far below the demand. *Extrapolated:* at 1x with 20 GB, about 22,000 of 60,000 reads a second are cold at first, so 30% of the reads fail then, and some until the download is over four fifths done.
+The replay is exempt from the budget, so seven at once briefly exceed S3's 5,500. The development store does not throttle.
 
-**With 20 GB at 1x, the one run did not fit the machine**, whose load average was 80 and whose memory ran out. With 4 processors and 5 GiB each, on links of 125 MB/s,
-the two members whose logs were read had their index after 8 s and served after 31-32 s. Before that wipe, seven partial members had failed two thirds of all calls, **writes included**.
-No answer was wrong. The run ended before its check of the leases. [One member with 50 million keys](many-keys.md#a-wipe) also refused writes while its reads exceeded the budget.
+The first run over time. A p99 is the median of ten seconds' p99, and that of reads includes the accepted cold ones, which wait up to 0.5 s for the budget:
+
+| Seconds after the start | Failed writes a second | Write p99, ms | Lease renewal p99, ms | Failed reads a second, of 60,000 | Read p99, ms |
+|---|---|---|---|---|---|
+| 17-27 | 2,453 | 2,327 | 655 | 27,889 | 2,097 |
+| 27-37 | 0 | 479 | 332 | 17,671 | 1,065 |
+| 37-47 | 0 | 133 | 139 | 14,781 | 705 |
+| 57-67 | 0 | 414 | 410 | 10,101 | 1,098 |
+| 77-87 | 0 | 223 | 229 | 5,866 | 1,589 |
+| 97-107 | 0 | 135 | 145 | 1,953 | 1,130 |
+| 117-127 | 0 | 166 | 162 | 21 | 1,917 |
+| 127-207, with all data local | 0 | 96-118 | 97-122 | 0-1 | 647-1,262, because of 6.52 |
+
+After the first row, every failed read is a refusal with `too many requests`. The first row also drains the generator's 50,000 calls that have waited through the outage, while the preload of the head cache takes 30% of a member's processor time.
+A compare-and-swap whose preceding read is refused is not sent, so the clients complete about 8,600 writes a second instead of 9,000.
+
+Before the fixes of [6.51](bugs/6.51-cold-reads-overload-partial-member.md), on a machine with a load average of 80, seven such members served after 31-32 s and failed two thirds of all calls, writes included.
 
 **Question for separate machines.** Seven members with 20 GB use all 32 cores and the one disk. Do their watches also need minutes to resume when each member has its own?
 
 ### Not measured
 
-- Any of the above on an idle machine, or after hours of overwrites.
-- The latencies, leases and download time of seven members with 20 GB.
+- Any of the above after hours of overwrites.
 - A real cloud store: its throttling, and the speed and digests of its copies.
