@@ -1,0 +1,17 @@
+# 10.45 A hundred members recover slowly from a stall, or not at all
+
+Status: open. An independent check (a model) found it.
+
+Member processes on 100 Mbit/s wrote 1.5 MB/s of log, and the store stalled for 5 s. They shared 32 cores with other work.
+
+| Members | Load average | Cores that they got | Before the stall | After it |
+|---|---|---|---|---|
+| 50 | 159 | 6-8 | No error, p99 of 0.2 s | Normal after 6 s |
+| 100 | 209 | 7-17 | No error, p99 of 0.7-2 s | All writes still failed after 45 s |
+| 100 | 403 | 5-8 | Up to 4% failed, p99 of 3.8 s | 93% still failed after 55 s |
+| 100 | 244 | 6-10 | Up to 13% failed, p99 of 4.3 s | As before the stall after about 20 s, and no error after 25 s |
+
+No answer was wrong, no lease was lost, and all hashes were equal. Twice the use of the 50 is 14 cores, so every run with 100 was short of CPU. **Whether 100 members with enough CPU recover is not known.**
+
+**Observed.** In the first run no member claimed for 10 s after the stall, while the store answered about 4,000 GETs a second. Each member's survey reads every member's record, which is 10,000 GETs.
+In all three runs followers then changed parents 25-50 times a second, and members downloaded 20-85 MB/s from the store, against 2-18 MB/s before. Which of these keeps the overload going was not traced.
