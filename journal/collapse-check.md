@@ -15,7 +15,7 @@ The driver was temporary, and is not in the repository.
 
 The 32 cores were shared, at a load average of 90-400. In many runs the p99 was 0.3-2 s without any trigger, so those show whether a cluster recovers, but not whether it does so within 5 s.
 Most runs set `--lease-reconnect-period` to 10 s, because the default would hide an expiry. Runs with random faults, restarts of all members or members of 0.3 kept the default, and say less about leases.
-Leases whose client had one endpoint, and whose member was down for 20 s or more, expired in four runs. They are not counted below.
+Leases whose client had one endpoint, and whose member did not serve for 20 s or more, expired in four runs. They are not counted below.
 
 ## Finds
 
@@ -73,6 +73,7 @@ Two old members among six kept the links full after a burst, which is [1.55](bug
 ## Changed tests
 
 The simulation now selects its overload trigger by seed instead of at random, with the same limits.
+The second fix of 10.42 changed its own new test: it allows half as many repeated bytes, but 10 s instead of 5 s to drain the backlog.
 
 ## Not run
 
