@@ -135,12 +135,29 @@ The first run over time. A p99 is the median of ten seconds' p99, and that of re
 | 117-127 | 0 | 166 | 162 | 21 | 1,917 |
 | 127-207, with all data local | 0 | 96-118 | 97-122 | 0-1 | 647-1,262, because of 6.52 |
 
-After the first row, every failed read is a refusal with `too many requests`. The first row also drains the generator's 50,000 calls that have waited through the outage, while the preload of the head cache takes 30% of a member's processor time.
+The 1.15 million refusals with `too many requests` match the failed reads outside the outage. The first row also drains the generator's 50,000 calls that have waited through the outage, while the preload of the head cache takes 30% of a member's processor time.
 A compare-and-swap whose preceding read is refused is not sent, so the clients complete about 8,600 writes a second instead of 9,000.
 
 Before the fixes of [6.51](bugs/6.51-cold-reads-overload-partial-member.md), on a machine with a load average of 80, seven such members served after 31-32 s and failed two thirds of all calls, writes included.
 
-**Question for separate machines.** Seven members with 20 GB use all 32 cores and the one disk. Do their watches also need minutes to resume when each member has its own?
+### All members, on separate machines
+
+**Question.** Seven members with 20 GB use all 32 cores and the one disk. Do their watches also need minutes to resume when each member has its own?
+**On six of seven they needed under 20 s, and on the slowest over 110 s** ([6.53](bugs/6.53-watches-resume-slowly-after-restart-of-all.md)).
+
+Each member had an 8-core VM and `--memory-mib 16384`, the store one more, and two shards of the generator 6 cores each. [These VMs' network](growth-target.md#method) is slow, and their speeds differ.
+The store's memory allowed 20 million keys of 600 bytes: **12 GB**, in a checkpoint of 8.4 GB. The links had no cap, and the store delivered about 0.4 GB/s in all. This is one run; in an earlier attempt, the script had restarted only four members.
+
+| | Before the wipe | After it |
+|---|---|---|
+| First answer, s | | 15-19, of which 11-14 precede the replay |
+| Write p99, ms; the median of each 10 s | 248-1,073 | 217-1,187, from 35 s after the start |
+| Read p99, ms | 233-1,089 | 684-1,294 |
+| Failed writes | 50 in 30 s | None from 29 s after the start. Until then 40,000 were refused, beside those that the outage failed |
+| Failed reads a second | 0-33 | 20,000 at 30 s, 10,000 at 60 s, 2,000 at 120 s |
+| Leases lost; wrong answers | | 0; 0 |
+| All data local, s | | 102-158 |
+| Next checkpoint, s after the first member was whole | | 33 |
 
 ### Not measured
 

@@ -1,9 +1,9 @@
 # 6.51 Cold reads overload a partial member, which then refuses writes
 
-**One cause is fixed; the run with 50 million keys has not been repeated.** Reads beyond the budget of ranged GETs should fail alone. But one member with 50 million keys
+**Two causes are fixed; the run with 50 million keys has not been repeated.** Reads beyond the budget of ranged GETs should fail alone. But one member with 50 million keys
 also refused and timed out writes for about 35 s after its first answer, and writes failed on seven partial members with 20 GB at 1x. No answer was wrong.
 
-## The cause that was found
+## The first cause
 
 A read beyond the budget got `Unavailable`. The load generator repeats that until its deadline, and clientv3 up to 100 times, each time with a barrier and index lookups.
 So the refusal multiplied the load. The waiting reads also filled the generator's 50,000 calls in flight, and it then counted unsent writes as failed.
@@ -19,7 +19,19 @@ One partial member with 500 MB at 0.3x, `--skew 0.5` and a link of 100 Mbit/s, b
 | `Unavailable` | 1,311 | 222 | 4,784 | 7,573 |
 | `too many requests` | 137 | 0 | 631 | 7,189 |
 
-## Still open
+## A second cause
 
-In [the run with 50 million keys](../many-keys.md#a-wipe), admission waited for apply and refused writes. The small runs never refused a write, and a trace showed no fetch by apply in them.
-The repetitions took processor time in that run too, but so did the preload of the head cache. Next, repeat it with a profile on an idle machine.
+A partial store's `loadHead` reads no value from Pebble, because only the caller knows whether its fetch may fail. Nothing cached the value that the caller then found.
+Each read of a key that was written since the last flush thus repeated a lookup, on the worker that answers a barrier's reads in turn. That was a fifth of a member's processor time in a profile.
+`getVersion` now caches the value. `TestPartialStoreCachesUnflushedValueAfterRead` covers it.
+
+## Result
+
+[Seven wiped members with 20 GB at 1x](../lazy-restore.md#all-members) refuse up to 30% of the reads, and lose no lease. Writes fail only for the first 8-14 s after they serve, while the calls of the outage drain and the head cache is preloaded.
+
+| Suspect | Finding |
+|---|---|
+| Apply's fetches queue behind cold reads | No. They have a higher priority, and a trace showed no fetch by apply under this load |
+| The preload of the head cache | It takes 30-37% of a member's processor time in its first 10 s, on at most half of the processors. Unchanged |
+| Admission waits for apply | Not in those 10 s on one machine: at most 17 calls waited at that gate. On the slowest VM, 52,000 did |
+| Resuming watches | They took the memory of range reads ([6.52](6.52-resuming-watches-exhaust-response-memory.md)) |

@@ -1,6 +1,6 @@
 # 6.52 Resuming watches use up the memory for responses
 
-**Fixed.** After seven members with 20 GB were wiped at 1x, the median client needed 166 s to resume its watches. Range reads had a median of 720 ms, also after the download. No event was lost.
+**Fixed**, but watches can still resume slowly ([6.53](6.53-watches-resume-slowly-after-restart-of-all.md)). After seven members with 20 GB were wiped at 1x, the median client needed 166 s to resume its watches. Range reads had a median of 720 ms, also after the download. No event was lost.
 
 ## Cause
 
@@ -20,6 +20,8 @@ One wiped member with 1.5 GB, 571 clients and 35,700 watches (`testbed wipe`). B
 |---|---|---|
 | Before | 73 s; 396 streams were still behind at the end | 5,361 |
 | After | 25 s | 813 |
+
+With seven members and 20 GB, the median of range reads fell from 720 to 94 ms, in one run each.
 
 | Rejected | Reason |
 |---|---|
