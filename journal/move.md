@@ -80,6 +80,24 @@ One member took all clients meanwhile, and refused 60,000 writes. The first gues
 Goroutine dumps of a slow move with 4 GB showed all members in Pebble's `Open`, which waits for compactions. `Close` had cancelled one, and `Open` began it again. Now `Open` cancels them too.
 Pebble's concurrency cannot be set to 0 meanwhile, because it divides by it. A following member also no longer waits for its self-test's deletions, which take a second on GCS. The run above precedes both changes.
 
+One run with both changes, of 110 s and with no wrong answer:
+
+| Seal to activation | No write acknowledged | Slowest write | Members served again after | Writes refused | Writes not sent | Slowest watch event |
+|---|---|---|---|---|---|---|
+| 1.1 s | 3.1 s | **6.8 s** | 2.0, 2.1 and 3.4 s | 426 | 21,652 | 53 s |
+
+### Resuming watches
+
+A reopened member has no window of recent events. So each resumed prefix watch scanned its keys in the index, two at a time, nearly always to find no event.
+
+| Option | Verdict |
+|---|---|
+| Keep the window across the move | No. Its 64 MiB hold about 5 s of the reference load, and idle watches resume up to 10 s back. |
+| Keep the last revision of each watched range | No. It helps only a client that returns to the same member. |
+| Sort the keys of the recent event log, once empty reads have cost as much (`mvcc.changeIndex`) | **Chosen.** It also serves after a restart. It covers 262,144 revisions and 16 MiB at most, and is held weakly. |
+
+`BenchmarkRead/ResumeIdleThousandKeyWatch` fell from 693 to 1.1 µs, in one run each on a busy host. The same watches also met [6.52](bugs/6.52-resuming-watches-exhaust-response-memory.md), which was fixed separately.
+
 ## Lost responses after the seal
 
 `TestTruncationOvertakesMove` failed in about one of seven runs, because the cluster was sealed for over 10 s. A trace showed PUTs of small checkpoint files whose response was lost. Each waited for the 5 s that a whole chunk is allowed,
