@@ -70,10 +70,17 @@ func TestRelease(t *testing.T) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	f := startReleaseFixture(t)
 	defer f.checkHistory()
+	move := fault{"move while members are paused and wiped, after a killed attempt", f.moveWithFaults}
 	required := []fault{
 		{"wipe most members, and interrupt their downloads", f.interruptDownloads},
-		{"move while members are paused and wiped, after a killed attempt", f.moveWithFaults},
 		f.limitStoreFailures(drawElementFrom(random, truncationFaults)), rotateKeys,
+	}
+	var finalFaults []fault
+	if *mirrorsLog {
+		// The move is late, because waitForTruncation knows only the first log stores.
+		required, finalFaults = append(required, f.drawMirrorFault(random), f.drawMirrorFault(random)), []fault{move, f.drawMirrorFault(random)}
+	} else {
+		required = append(required, move)
 	}
 	if !*isAccessRelease {
 		f.values.start(f.recorder)
@@ -96,6 +103,9 @@ func TestRelease(t *testing.T) {
 		f.runOverlappingFault(queue[index], random)
 	}
 	f.capPeerLinks(10_000)
+	for _, final := range finalFaults {
+		f.runOverlappingFault(final, random)
+	}
 	t.Logf("%d moves, %d reads of large values during downloads, %d completed downloads", f.moveCount, f.earlyReadCount, f.countDownloads(f.Members...))
 	assert.True(t, *isAccessRelease || f.earlyReadCount > 0, "no member has served during its download")
 	f.verifyStoppedCluster(f.storeURL)
@@ -111,7 +121,7 @@ func startReleaseFixture(t *testing.T) *releaseFixture {
 	settings := command.DefaultSettings()
 	settings.DeferredDeletionKeys = deferredDeletionKeys
 	cluster := testcluster.Start(t, testcluster.Options{
-		MemberCount: *randomMemberCount, SegmentSize: segmentSize, Settings: settings, ProxyPeerLinks: true, HasShortLeasePeriods: true,
+		MemberCount: *randomMemberCount, SegmentSize: segmentSize, Settings: settings, ProxyPeerLinks: true, HasShortLeasePeriods: true, IsMirrored: *mirrorsLog,
 		Faults:     &devstore.Faults{Latency: parseLatency(t, "uniform:2ms-20ms"), UnknownRate: 0.01},
 		ServeFlags: []string{"--checkpoint-interval", "2s", "--log-retention", "1s", "--memory-mib", "1024", "--bcrypt-cost", "4"},
 	})
@@ -196,6 +206,19 @@ func (f *releaseFixture) limitStoreFailures(original fault) fault {
 	}}
 }
 
+// drawMirrorFault loses a log store once the log is redundant.
+func (f *releaseFixture) drawMirrorFault(random *rand.Rand) fault {
+	bucket := drawElementFrom(random, devcluster.LogBuckets)
+	original := drawElementFrom(random, listMirrorFaults(bucket))
+	return fault{original.name + " (" + bucket + ")", func(base *fixture, target *member, others []*member) {
+		f.resetStoreFailures()
+		f.Store.UpdateFaults(f.t, func(faults *devstore.Faults) { faults.ThrottleRate = 0 }) // readLastChain does not retry.
+		firstSegment := f.waitForRedundancy()
+		original.inject(base, target, others)
+		f.waitForFailover(firstSegment)
+	}}
+}
+
 func (f *releaseFixture) countDownloads(members ...*member) (count int) {
 	for _, m := range members {
 		count += strings.Count(m.ReadLog(), `msg="all data is local"`)
@@ -235,10 +258,16 @@ func (f *releaseFixture) moveWithFaults(_ *fixture, target *member, others []*me
 	f.resetStoreFailures()
 	f.moveCount++
 	targetURL := devcluster.FormatStoreURL(drawElement([]string{"s3", "az", "gs"}), fmt.Sprint("moved", f.moveCount))
+	arguments := []string{"move", "--from", f.storeURL, "--store", targetURL, "--yes"}
+	for _, bucket := range devcluster.LogBuckets {
+		if *mirrorsLog {
+			arguments = append(arguments, "--log-store", fmt.Sprintf("s3://%s/moved%d", bucket, f.moveCount))
+		}
+	}
 	wiped := append([]*member{target}, others[len(others)-rand.N(len(others)):]...)
 	applyToAll(wiped, (*member).Wipe)
 	f.runWhilePaused(others[:1], func() {
-		attempt := f.newStoreCommand("move", "--from", f.storeURL, "--store", targetURL, "--yes")
+		attempt := f.newStoreCommand(arguments...)
 		require.NoError(f.t, attempt.Start())
 		time.Sleep(4 * drawFaultDuration())
 		_, _ = attempt.Process.Kill(), attempt.Wait() // It may have finished.
@@ -246,9 +275,9 @@ func (f *releaseFixture) moveWithFaults(_ *fixture, target *member, others []*me
 			f.recorder.RecordRestart(m.Endpoint())
 			m.Start()
 		}
-		f.moveCluster(f.storeURL, targetURL)
+		assert.Contains(f.t, f.runStoreCommand(arguments...), "Change --store to "+targetURL)
 	})
-	f.storeURL = targetURL
+	f.storeURL, f.bucket = targetURL, f.Store.Open(f.t, targetURL)
 	f.startMembers(target)
 }
 
