@@ -5,10 +5,13 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/url"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
@@ -45,6 +49,9 @@ var (
 	releaseSeed     = flag.Uint64("release-seed", 0, "seed of the order, targets and link rates of the faults in TestRelease (default: random)")
 	isAccessRelease = flag.Bool("release-access", false, "record grants and revocations in TestRelease, instead of keys, locks and large values")
 )
+
+// pacedEventsMetric counts the watch responses that have waited for a saturated link.
+var pacedEventsMetric = regexp.MustCompile(`tailrace_admission_delayed_total\{resource="events"\} \d+`)
 
 // releaseFixture is a fixture with TLS, authentication, large values and links that can be capped.
 type releaseFixture struct {
@@ -86,7 +93,8 @@ func TestRelease(t *testing.T) {
 		f.values.start(f.recorder)
 		defer f.values.checkHistory()
 		defer f.checkBursts()
-		required = append(required, fault{"overload the links, and kill a member", f.overloadLinks}, killProxy)
+		required = append(required, fault{"overload the links, and kill a member", f.overloadLinks},
+			fault{"saturate the links of three members to their clients", f.saturateClientLinks}, killProxy)
 	}
 	faults := slices.Concat(processFaults, networkFaults, []fault{pauseMember})
 	shuffleFaults := func(faults []fault) []fault {
@@ -117,6 +125,9 @@ func startReleaseFixture(t *testing.T) *releaseFixture {
 		require.Zero(t, device.Flags&net.FlagUp, "interface %s is up, expected a new network namespace", device.Name)
 	}
 	runNetworkCommand(t, "ip link set lo up mtu 9000")
+	// Members measure the link only to clients whose address is not a loopback one.
+	runNetworkCommand(t, "ip address add 192.0.2.1/32 dev lo")
+	runNetworkCommand(t, "ip route replace local 127.0.0.1 dev lo table local src 192.0.2.1")
 	runNetworkCommand(t, "tc qdisc add dev lo root handle 1: htb")
 	settings := command.DefaultSettings()
 	settings.DeferredDeletionKeys = deferredDeletionKeys
@@ -163,6 +174,7 @@ func startReleaseFixture(t *testing.T) *releaseFixture {
 	f.addLinkClass(0, "sport", cluster.Store.Endpoint)
 	for index, peerURL := range f.peerURLs {
 		f.addLinkClass(index+1, "dport", peerURL)
+		f.addLinkClass(len(f.peerURLs)+index+1, "sport", tlsEndpoints[index])
 	}
 	f.waitForTruncation() // A checkpoint then has the large values.
 	return f
@@ -174,7 +186,8 @@ func runNetworkCommand(t *testing.T, format string, arguments ...any) {
 	require.NoError(t, err, "%v: %s", fields, output)
 }
 
-// addLinkClass sends the packets with the port of endpoint through a class. Class 0 has the store's responses, and class n what member n-1 receives from peers.
+// addLinkClass sends the packets with the port of endpoint through a class. Class 0 has the store's responses.
+// A class for each member follows with what it receives from peers, and then one for each with what it sends to clients.
 func (f *releaseFixture) addLinkClass(class int, portField, endpoint string) {
 	f.setLinkRate(class, 10_000)
 	port := testassert.RequireOK(url.Parse(endpoint))(f.t).Port()
@@ -275,7 +288,9 @@ func (f *releaseFixture) moveWithFaults(_ *fixture, target *member, others []*me
 			f.recorder.RecordRestart(m.Endpoint())
 			m.Start()
 		}
-		assert.Contains(f.t, f.runStoreCommand(arguments...), "Change --store to "+targetURL)
+		output := f.runStoreCommand(arguments...)
+		f.t.Log(output)
+		assert.Contains(f.t, output, "Change --store to "+targetURL)
 	})
 	f.storeURL, f.bucket = targetURL, f.Store.Open(f.t, targetURL)
 	f.startMembers(target)
@@ -308,6 +323,32 @@ func (f *releaseFixture) overloadLinks(_ *fixture, target *member, _ []*member) 
 	time.Sleep(burstDuration / 2)
 	clients.stop()
 	f.startMembers(target)
+}
+
+// saturateClientLinks adds watches whose events exceed the capped links.
+func (f *releaseFixture) saturateClientLinks(_ *fixture, target *member, others []*member) {
+	watchers := newTaskGroup()
+	defer watchers.stop()
+	for _, m := range []*member{target, others[0], others[1]} {
+		index := slices.Index(f.Members, m)
+		f.setLinkRate(len(f.Members)+index+1, 5)
+		defer f.setLinkRate(len(f.Members)+index+1, 10_000)
+		for range 10 {
+			config := clientv3.Config{Endpoints: []string{f.recorder.config.TLSEndpoints[m.Endpoint()]}, TLS: f.recorder.config.TLS, Username: "root", Password: f.recorder.config.Password}
+			watchers.start(func(ctx context.Context) {
+				config.Context, config.Logger = ctx, zap.NewNop()
+				if etcd, err := clientv3.New(config); err == nil {
+					defer etcd.Close()
+					f.values.watchHotKeys(ctx, &session{Client: etcd, name: m.Endpoint()}, f.recorder.highestRevision.Load())
+				}
+			})
+		}
+	}
+	time.Sleep(2 * burstDuration)
+	response, err := http.Get(target.Endpoint() + "/metrics")
+	require.NoError(f.t, err)
+	defer response.Body.Close()
+	f.t.Logf("%s", pacedEventsMetric.Find(testassert.RequireOK(io.ReadAll(response.Body))(f.t)))
 }
 
 func (f *releaseFixture) checkBursts() {

@@ -95,7 +95,11 @@ func (w *valueWorkload) start(recorder *Recorder) {
 		return max(firstRevision, recorder.highestRevision.Load()-rand.Int64N(maxShortWatchDelta))
 	}
 	for range shortWatchCount {
-		w.tasks.repeat(retryInterval, func(ctx context.Context) { w.watchHotKeys(ctx, drawStartRevision()) })
+		w.tasks.repeat(retryInterval, func(ctx context.Context) {
+			ctx, cancel := context.WithTimeout(ctx, rand.N(requestTimeout))
+			defer cancel()
+			w.watchHotKeys(ctx, drawElement(recorder.sessions), drawStartRevision())
+		})
 	}
 	w.tasks.repeat(time.Second, func(ctx context.Context) { w.resumeManyWatches(ctx, drawStartRevision()) })
 }
@@ -178,10 +182,7 @@ func (w *valueWorkload) readRange(ctx context.Context, session *session, read va
 	return nil
 }
 
-func (w *valueWorkload) watchHotKeys(ctx context.Context, startRevision int64) {
-	ctx, cancel := context.WithTimeout(ctx, rand.N(requestTimeout))
-	defer cancel()
-	session := drawElement(w.recorder.sessions)
+func (w *valueWorkload) watchHotKeys(ctx context.Context, session *session, startRevision int64) {
 	watch := valueWatch{session: session.name, end: hotValueKeyCount, startRevision: startRevision}
 	for response := range session.Watch(ctx, formatValueKey(0), clientv3.WithRange(formatValueKey(watch.end)), clientv3.WithRev(startRevision), clientv3.WithPrevKV()) {
 		for _, event := range response.Events {
