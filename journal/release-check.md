@@ -112,3 +112,4 @@ The changes of the product from c3ed1c40 to 1a37d2c9 were read, except for the m
 | `TestTruncationOvertakesMove` | Its 2 minutes exclude the time for which the test itself blocks the command. The checks are equal. |
 | `TestRefusedWritesAreRepeatedWithinABudget` | Half the bytes, but 10 s instead of 5 s to drain the backlog |
 | `TestMoveIntoAndOutOfLogStores` with `--put-budget 40`, as proposed | Looser: it no longer shows that the copy outruns the log at the default budget, which failed in 2 of 5 of its author's runs on two shared cores |
+| `TestFaultsOnRealStores`, which waits up to 30 s for its lock coverage | Equal faults, checks and minimums. The required ownerships and the refused fenced write may now come after the last fault. |
