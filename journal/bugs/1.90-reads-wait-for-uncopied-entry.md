@@ -1,10 +1,10 @@
-# 1.90 Reads wait for an entry that no member can copy
+# 1.90 Reads fail while both log stores refuse writes
 
-Status: open; it is the cost of the fix of 10.25
+Status: open; caused by the fix of 10.25
 
 ## Found by
 
-The simulation: seeds 20000842023 and 20000842320, of 500 fresh ones with a mirrored log.
+The simulation: seeds 20000842023 and 20000842320, of 500 fresh ones with a mirrored log, and then 4 of another 660.
 
 ## How it showed
 
@@ -12,12 +12,17 @@ While all writes were refused, default reads timed out too, and an abandoned lea
 
 ## Cause
 
-The refusals began between the two PUTs of a claim, so only the head had the entry. A read must copy it first, and no failover helps while both stores refuse writes.
+A vacancy needs the head's 404, and no failover helps while both stores refuse writes. That stops reads in two ways:
+
+- `chain.readEntry` sends no probe to a head that `isUnreachable`, which includes one that only refuses writes. The four later seeds have only this cause, which the first diagnosis missed.
+- If the refusals begin between the two PUTs of a claim, only the head has the entry, and a read must copy it first.
+
 The lease timers take the failed reads for an interruption. The checker's bound assumes that reads work.
 
 ## Fix
 
-None. An entry that only the head has may also be an acknowledged one that the tail has lost. Taking its position for vacant gave stale reads ([10.25](../mirrored-log.md#the-read-barrier)).
+None. The first cause needs only that the probe is skipped for unanswered checks, and not for unanswered writes.
+The second is inherent: an entry that only the head has may also be an acknowledged one that the tail has lost. Taking its position for vacant gave stale reads ([10.25](../mirrored-log.md#the-read-barrier)).
 
 ## Cost
 
