@@ -53,6 +53,31 @@ The whole budget would be 470 PUTs a second, or $1,400 a month before any GET. `
 
 ## On real processes
 
+With the check after each answer, at commit f1ab563b. **The release's code was not measured:** it differs by the fix of 10.25 and by a threshold for a second racer between those of the two runs.
+
+| Run | Second racer from a claim's p95 of | Host's withheld CPU time | Write | Read | Log PUT/s, GET/s | Dollars a month: log + `--store` | Zone lost with | No write for | Lease errors |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 36 ms | 1.1% | 25.3 / 46.6 | 21.8 / 42.0 | 391, 2,543 | 1,413 + 178 | Head | 0.60 s | 0 |
+| 2 | Never | 0.2% | 24.1 / 34.8 | 20.7 / 31.2 | 390, 2,509 | 1,408 + 173 | Tail | 0.76 s | 0 |
+| Target | | | 15 / 22 | 8 / 14 | | 1,600 | | 2 s | 0 |
+
+No answer was wrong. **Both latency targets are missed.** These are the means on one member in run 2, in ms:
+
+| | Queue | Gather | Store | Catch up | Apply and respond |
+|---|---|---|---|---|---|
+| Write | 2.7 | 1.7 | 18.5 | | 1.3 |
+| Read | 0.5 | | 17.5 | 1.7 | 1.0 |
+
+The bottleneck is three requests in turn, of 6.0-6.2 ms each on a store that sleeps for 5. That alone exceeds the write's target. The queue is half of the interval between positions, which the bill sets.
+A read's own two requests take 12 ms, and it then waits for every claim that has reached the head. With only the survivor, which takes one request fewer, writes took 18-19 ms at p50.
+The members used 14 of their 22 cores. Two options remain, and neither was built: the placeholders [below](#an-emptied-survivor-1021) for writes, and for reads a flag in the head that precedes a failover, which would give up the protection against 10.25.
+
+In run 1 that member lost 211 races, against 11 in run 2, so the group had at times chosen two racers, which halves the rate of positions. The threshold is now 72 ms. The runs also differ in the host's load, so its gain is not isolated.
+
+All 32,961 failed calls of run 1's zone loss were arrivals that the generator dropped at its limit of 50,000 in flight: the clients of silent members wait 2 s before they move. Run 2 had a limit of 400,000, as the script now has, and no failed call.
+
+### The first version
+
 `scripts/benchmark-mirror`, with seven members at the reference load and 1 GB, on a 32-core machine that also runs the store and the generator. No answer was wrong.
 
 | Run | Host's withheld CPU time | Write | Read | Log PUT/s, GET/s | Dollars a month: log + `--store` | Zone lost with | No write for | Lease errors |
@@ -146,6 +171,9 @@ A member that has not seen the end of the log for 3 s already confirms each resp
 
 The simulation (always so from seed 30,000,000,000) suspends a member within a claim, with its clock, and then empties the tail or deletes the chain's entries. Of 60 such seeds, 8 catch `mirror-trusts-earlier-check` and 6 `mirror-trusts-dispensable-chain`.
 Without the rule in audits, 3 of 150 seeds stopped a member that had met its own late copy.
+
+`TestMoveIntoAndOutOfLogStores` timed out in 2 of 5 runs on two cores of a fully loaded machine. A copy takes four requests for each entry, and at about 100 entries a second it barely outran the log.
+With `--put-budget 40` it passed 5 of 5, but [that is a looser test](release-check.md), so it is unchanged. Sharing the checks between a command's copies would halve those requests, and was not tried.
 
 ## Commands and lost chains (10.20, 10.22, 10.23)
 
