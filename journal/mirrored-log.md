@@ -173,7 +173,7 @@ The simulation (always so from seed 30,000,000,000) suspends a member within a c
 Without the rule in audits, 3 of 150 seeds stopped a member that had met its own late copy.
 
 `TestMoveIntoAndOutOfLogStores` timed out in 2 of 5 runs on two cores of a fully loaded machine. A copy takes four requests for each entry, and at about 100 entries a second it barely outran the log.
-With `--put-budget 40` it passed 5 of 5, but [that is a looser test](release-check.md), so it is unchanged. Sharing the checks between a command's copies would halve those requests, and was not tried.
+With `--put-budget 40` it passed 5 of 5, but [that is a looser test](release-check.md), so it is unchanged ([1.92](bugs/1.92-starved-move-into-log-stores.md)). Sharing the checks between a command's copies would halve those requests, and was not tried.
 
 ## Commands and lost chains (10.20, 10.22, 10.23)
 

@@ -24,6 +24,13 @@ The lease timers take the failed reads for an interruption. The checker's bound 
 None. The first cause needs only that the probe is skipped for unanswered checks, and not for unanswered writes.
 The second is inherent: an entry that only the head has may also be an acknowledged one that the tail has lost. Taking its position for vacant gave stale reads ([10.25](../mirrored-log.md#the-read-barrier)).
 
+This change of `chain.readEntry` addresses the first. It has not been run.
+
+```diff
+-if headErr = errHeadUnreachable; !c.getHead().isUnreachable() {
++if headErr = errHeadUnreachable; !c.getHead().isUnreachableFor(maxFailureTimeout) {
+```
+
 ## Cost
 
 None.
