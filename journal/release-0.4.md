@@ -4,7 +4,7 @@ Times are p50 / p99 in ms. 0.3 is `83d10da`. "Idle" is an otherwise unused 32-co
 
 ## Latency and capacity
 
-Idle, three alternating runs, with one generator and no wrong answer. [Latency](real-process-latency.md) and [CPU time](request-cost.md) have the profiles and bottlenecks.
+Idle, three alternating runs, with one generator and no wrong answer. They predate the last fixes and the mirrored log: a repetition on the final code timed out without output, so only [the long run](#the-releases-checks) is of that code. [Thirteen further variants](latency-tuning.md) gained nothing. [Latency](real-process-latency.md) and [CPU time](request-cost.md) have the profiles and bottlenecks.
 
 | | 0.3 | Now | Target | |
 |---|---|---|---|---|
@@ -20,7 +20,7 @@ Idle, three alternating runs, with one generator and no wrong answer. [Latency](
 | [Hand-offs](closed-loop-clients.md) of `client.Mutex` | 8.5 for the stock one | 22.3, 23.2, 24.5 | 24 | **Missed** in two |
 | A read on the proxy's stale-read listener | | A mean of 0.97 ms beside a writer, against 46 for a default read; one run | 1 ms | Barely met |
 
-The first working version had 274-291 / 590-631 for writes and 124-137 / 260-274 for reads, in the same rounds. The rows of the 5 ms store predate the last changes. Not measured: each change for CPU time by itself, 20 GB on seven members, and the operator's commands beside the reference load.
+The first working version had 274-291 / 590-631 for writes and 124-137 / 260-274 for reads, in the same rounds. The rows of the 5 ms store predate the last changes. Not measured: each change for CPU time by itself.
 
 ## Flow control
 
@@ -29,8 +29,10 @@ The first working version had 274-291 / 590-631 for writes and 124-137 / 260-274
 | | Now | Target |
 |---|---|---|
 | Normal p99 after a burst, a stall or a drop of bandwidth; 7, 21 and 35 members | 1-5 s, and **4-7 s** after a stall of 21 on a shared machine. **4-9 s** with large values or the proxy | 5 s |
+| The same with one interface for clients, peers and store; for a distant region on a shared link | **5-10 s** with the Go client or the proxy; **11-22 s** | 5 s |
+| [An independent attempt at a lasting collapse](collapse-check.md) | It failed with a link for each member, up to 50. **It succeeded where members share a link to the store** (10.41) | It fails |
 | Committed at five times the capacity | 141-160% of the sustained rate | 80% |
-| Renewed leases lost | None, and no closed channel, in 22 runs | None |
+| Renewed leases lost | None in 22 runs. With one interface, **600 Go clients lost one** in 1 of 5 runs (10.42) | None |
 | `burst-then-collapse`; `outage-then-collapse` | 3 of 3; 3 of 3 | 3 each |
 | The four cases of the fleet | 3 of 3 each. Both cases of a distant region failed at a load average of 70 | |
 | `paused-member-loses-leases`; `congestion-loses-leases`, idle | 3 of 3; 3 of 3 | 3 each |
@@ -38,23 +40,23 @@ The first working version had 274-291 / 590-631 for writes and 124-137 / 260-274
 
 ## Restore, move and fleet
 
-One run each. The restores ran on a shared machine, at a load average of 30-80.
+One or two runs each. The wipes with 20 GB ran on an idle machine.
 
 | | Now | Target |
 |---|---|---|
-| First answer after a wipe, 20 GB at 125 MB/s | 13.4 and 14.5 s. [Details](lazy-restore.md) | 15 s |
-| The same at 750 MB/s | **9.1 s**, bound by apply | 7 s |
-| Write and read p99 during that download | 78-97 and 77-145 in the median second; the worst second of a busier run had **704 and 802** | 100 and 150 |
-| All data local | 1.21 times the size over the link's rate | 1.25 |
-| All seven wiped, 20 GB at 1x | Served after 31-32 s on a saturated machine, and **two thirds of the calls failed**. It ran out of memory before the leases were checked | No lease lost |
-| Next checkpoint after a wipe | 41-43 s | 60 s |
+| First answer after a wipe, 20 GB at 125 MB/s | 11.8 s. [Details](lazy-restore.md) | 15 s |
+| The same at 750 MB/s | 6.9, **7.3 and 7.6 s**; the time grows with the log to replay | 7 s |
+| Write and read p99 during that download | 79-84 and 81-82 | 100 and 150 |
+| All data local, at 125 MB/s | 121 s, or 1.19 times a raw download | 1.25 |
+| All seven wiped, 20 GB at 1x, which saturates the machine | They serve after 16-18 s, and writes fail for 8-14 s more. The p99 is then 115-570 and 700-1,900, and 30% of the reads are refused at first. No lease lost. Their replays peak at **6,650 GETs a second**, above S3's 5,500. **Watches can take 2 minutes to resume** (6.53) | No lease lost |
+| Next checkpoint after a wipe | 29-41 s | 60 s |
 | [50 million keys](many-keys.md), with 15 GB | 4x sustained; a wiped member serves after 11-24 s. **50 GB was not run** | |
 | 20 GB in 8 GiB | A p99 of 158-160 at 4x | |
-| [Pause of a move](move.md) at 1x, 20 GB, three members | 3.4 s without a write; the slowest took **6.5 s**, before a fix | 5 s |
+| [Pause of a move](move.md) at 1x, 20 GB, three members | 3.1 s without a write; the slowest took **6.8 s**, before the last fixes | 5 s |
 | [40,000 services](growth-target.md) on 35 VMs, 10 minutes | **295 / 7,537, and 25% of the writes failed**; no wrong answer. The VMs' network is the limit, and their idle p99 is 133-158. A quarter of the load ran without an error | 120 ms |
-| A zone is killed, or the store stalls, at that load | **231 leases expired** after late renewals; none | None |
+| A zone is killed, or the store stalls, at that load | **231 leases expired** after late renewals; none. [One cause](saturated-client-links.md) is fixed, and a small reproduction then lost none instead of 125-199. The VMs were not run again | None |
 | One change to 40,000 watchers | 176 at p99 when otherwise idle; **2,949** at the full rates | 200 ms |
-| 100 members on one machine | **Did not recover** from a stall, before the fix of 1.81 | |
+| 100 members on one machine | Short of CPU, they **did not recover** from a stall in 2 of 3 runs (10.45); 50 members took 6 s | |
 | Connections of an 8 GiB member | A limit of 50,992 | 50,000 |
 | Largest upload; zone crossings, simulated | 2.8 times the log; **2.4**. On slow hops the p99 rises by up to 30 ms | 3; 2 |
 | Home p99 beside a distant region, simulated | At most 4% more | 5% |
@@ -62,27 +64,44 @@ One run each. The restores ran on a shared machine, at a load average of 30-80.
 
 ## The mirrored log
 
-**It is not in the release.** Commit b896ba03 has all three steps, with the Express back end, the models and `journal/mirrored-log.md`. **It failed [its independent check](mirrored-log-check.md):** a member that pauses across two failovers loses an acknowledged write (10.21).
-Three runs at 1x, on two development stores of 5 ms. No real service was run.
+All three steps are in the release, and passed [their second independent check](mirrored-log-check.md) after six fixes.
+Two runs at 1x at f1ab563b, before the fix of 10.25, on two development stores of 5 ms. No real service was run.
 
 | | Now | Target |
 |---|---|---|
-| Write | **19-24 / 30-47**; 14 / 17 in simulation. The gap is not profiled | 15 / 22 |
-| Default read | **15-18 / 26-41**. Both buckets must show the vacancy | 8 / 14 |
-| A zone dies with its bucket and three members | Writes again after 0.7-1.2 s, with no wrong answer or lost lease; 34,000-131,000 calls failed | 2 s |
-| Requests at Express's prices | $1,580-1,670, before two constants were lowered | $1,600 |
+| Write | **24-25 / 35-47**: three requests of 6.1 ms in turn, the last of which closes 10.21 | 15 / 22 |
+| Default read | **21-22 / 31-42** | 8 / 14 |
+| A zone dies with its bucket and three members | Writes again after 0.6-1.2 s, with no wrong answer or lost lease. On an overloaded machine, keep-alives ended in 4 of 17 runs | 2 s |
+| Requests at Express's prices | $1,581-1,591 | $1,600 |
 
 ## Independent checks
 
 | Check | Finds | State |
 |---|---|---|
-| [Downloads and moves](download-and-move-check.md) | Stale reads after a missed move; a fork from a partly deleted source; a whole database replaced by a partial one; a move from a full bucket | Three fixed and confirmed; 6.47 is open |
+| [Downloads and moves](download-and-move-check.md) | Stale reads after a missed move; a fork from a partly deleted source; a whole database replaced by a partial one; a move from a full bucket | All fixed |
 | [Identity check, flow control, isolation](log-mechanisms-check.md) | Congestion ended stock sessions | Fixed and confirmed |
 | [Drivers, operator calls, mutex](access-check.md) | Two owners of `client.Mutex` under a namespace; a `TryLock` that kept its key; five smaller ones | Those two fixed and confirmed |
 | [The later changes of leases, races, replay and limits](latency-and-lease-changes-check.md) | No loss or wrong answer in about 210 faults; two limits of the oversized write | 10.1 and 10.2 are open |
 | Leases, dates and the upgrade, before flow control | 18 | The wrong answers are fixed, or are documented limits |
+| [The mirrored log](mirrored-log-check.md) | A lost write after a pause (10.21), stale reads (10.25), and four smaller ones | Fixed and confirmed; the fix of 10.25 costs 1.90 |
+| [Collapse, narrow trees, distant members](collapse-check.md) | No wrong answer in 105 clusters; six faults of recovery | 10.40 and 10.44 are fixed, and most of 10.42; 10.41, 10.43 and 10.45 are open |
+| [The operator's tasks](operator-check.md) | All three work from the manual, and the p99 is unchanged | `history` takes 4-16 s beside a replay |
+| [Histories of the final code](release-check.md) | No violation in 12 runs, with 148 faults and 14 moves | A 13th timed out on a starved machine, with 16 unresolved mismatches of values whose writers had given up (3 were examined) |
+| [Changed tests](changed-tests-check.md) | No check of one bucket for a loss or a wrong answer is weaker | See below |
 
-Nobody has aimed a check at the narrow trees or distant members, or tried to cause a collapse since the last changes of flow control. Its `TRM` marker has not been run beside 0.3 on congested links. The chart and the console were only read.
+## The release's checks
+
+The product's code is that of 1a37d2c9. These ran beside each other, at a load average of 80-500.
+
+| Check | Result |
+|---|---|
+| Upgrade from 0.3 with a rollback, the raise and random faults | Passed, at a fifth of the reference load |
+| Stored data of 0.1, 0.1.1, 0.2, 0.3 and 0.4, and logs of feature versions 1-5 | Passed |
+| Model; planted bugs | Passed; 94 of 94 caught |
+| Fresh simulation seeds | **8 of the first 6,900 fail**, none with a loss or a wrong answer. Four expire a lease late on a mirrored log (1.90), and three after a jump of the date at feature version 4 (4.23). In 2052000097, unlinked members recover after about 30 s instead of 20 |
+| Reproduction cases | [Below](#reproduction-cases) |
+| The README's commands from a fresh clone; the tests on two cores | The commands work. The tests ran in parts: 72 unit packages and all suites of `tests/` before `faults` passed; the rest had not ended |
+| The reference load for 30 minutes | Seven members of 4 GiB with 6 GB: writes 48.6 / 79.9, reads 34.8 / 55.3, no error or wrong answer, and equal hashes. Two seconds exceeded 150 ms, in the first five minutes, which shared the machine with the planted bugs. The comparisons with etcd and the first version are the earlier ones above |
 
 ## Losses that remain
 
@@ -97,26 +116,31 @@ Nobody has aimed a check at the narrow trees or distant members, or tried to cau
 - `TestDamagedLocalDiskCostsNoAnswer` no longer requires a restore after half of a manifest is cut, because a member once replayed correctly from that earlier state. A new case, without a whole record, requires one.
 - The planted bug `download-takes-hole-as-local` may also be caught as a failure to serve after the final wipe.
 - `TestFaultsOnRealStores` runs `check-store` after the load, not beside it. The prober's test has a longer warm-up, and the test of paced grants sets counters instead of sending renewals.
-- Nobody has reviewed the changed setups of the tests of an isolated watch, a distant follower, lease eviction and rebalancing.
+- The mirror's simulation stops checking once the only copy of an entry is deleted, halves the store's latency for lease seeds, and doubles the bound on GETs. [The review](changed-tests-check.md) has these and six smaller changes.
 
 ## Other open cases
 
-- `TestStragglerStopsRacingUntilItsLinkRecovers` fails 4 of 20 other seeds, and `TestTreeFaults/whole-core-dies` comes near its limit in some. 1.40 no longer shows, for an unknown reason.
-- Cold reads beyond the budget can make a partial member refuse writes ([6.51](bugs/6.51-cold-reads-overload-partial-member.md)). Commit f02443a3, which is withdrawn until it is checked, removes one cause: clients repeated the refused reads.
-- Under a body limit that is added while members run, checkpoints can fail, and so can small writes beside a large one (10.1, 10.2). A full bucket stays full if all members are stopped.
+- [Known issues](../docs/known-issues.md) lists every open bug. 1.40 no longer shows, for an unknown reason.
+- At a load average of 150-500, seven tests failed: `TestSlowRequestDoesNotHideEarlyExpiry`, `TestStaleReadsWorkThroughStoreOutage`, `TestToolsNameObjectThatStaysUnreadable`, `TestConcurrentMoves`, `TestMoveIntoAndOutOfLogStores`, `TestFaultsOnRealStores` (Azurite saturates: 1.54), and `TestStalledWatchersResumeAcrossLargeDeletion`.
+  In the last, **a member exceeded its cgroup of 512 MiB and was killed**. Its peak is 193-238 MiB normally, and 309-424 with 32 threads on a share of two cores, so garbage collection probably starved.
+- Under a body limit that is added while members run, small writes can fail beside a large one (10.1, 10.2). A full bucket stays full if all members are stopped.
 - `TestRandomFaults/access` cannot pass with `-through-proxy`, because that workload never uses the proxy.
 - Once, at a load average of 96 after a bulk load, 23 grants on one member timed out. The cause is unknown.
-- `TestMoveAcrossProviders` failed in one of four runs, with a correct history: one member followed the move 3.5 s late, and restored because the log is kept for 1 s there. A lost response is the likely cause, and is not confirmed.
 - Open watches of stock clients do not move to an added member. A split `revert` ignores the original transactions.
 - A restore refuses the UUIDv7 request IDs of a client whose clock is behind (6.9), and a step of the store's date can delete member records (6.40).
 - After a raise that follows a wrong date, `--at` once refused a time with wrong bounds. `TestRestartedAuthorResumesItsUpload/seed-3` failed on one intermediate commit, for an unknown reason.
 
-## Reproduction cases that no longer apply
+## Reproduction cases
 
-| Cases | Reason |
+Of the 223 cases outside `congestion/`, 205 passed at once. The 14 that use MinIO, SeaweedFS or a split `revert` were given `--assume-durable-store` and `--allow-split`.
+
+| Cases | Result |
 |---|---|
-| `coordination/repeated-restarts-prevent-expiry`, `coordination/rolling-restart-extends-lease` | They expect the old bound on expiry, and fail. |
-| `known/upgrade-loses-leases`; by reading, also `known/retry-loses-response-at-version-2`, `recovery/gap-unnoticed-below-feature-version-3` and `upgrade/raise-leaves-lock-key` | They serve below feature version 4. |
-| Twelve on MinIO and SeaweedFS, by reading | Their harnesses must pass `--assume-durable-store`. |
-
-Only the 24 cases of leases and those of congestion have been run since 0.3.
+| `known/two-winners`, `known/lagging-replica` | Fail, as in 0.3: the store breaks its contract (1.9) |
+| `truncation/minio-partition-during-put`, `coordination/expiry-backlog`, `upgrade/restore-below-previous-release` | Fail, as in 0.3 (1.18, 3.9, 6.4) |
+| `coordination/repeated-restarts-prevent-expiry`, `coordination/rolling-restart-extends-lease` | Fail: they expect the old bound on expiry |
+| `access/bulk-puts-expire-leases`, `coordination/bulk-puts-lose-leases` | Lost leases with a small share of the CPU ([3.21](bugs/3.21-renewal-burst-outruns-cpu.md)), and passed with a fair one |
+| `stress/no-peer-links`, `recovery/resumed-checkpoint-shortens-window` | Failed at a load average of 500, and passed with a fair share of the CPU |
+| `known/upgrade-loses-leases`, `known/retry-loses-response-at-version-2`, `recovery/gap-unnoticed-below-feature-version-3`, `recovery/history-omits-first-entries`, `upgrade/raise-leaves-lock-key` | Their setup needs a member that serves below feature version 4 |
+| `state/request-id-aliasing` | Its request ID is refused |
+| `dependencies/compaction-crash-loop` | Its setup fails, as in 0.3 |

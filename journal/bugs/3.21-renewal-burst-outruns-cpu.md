@@ -17,3 +17,9 @@ Status: reduced. On two saturated cores, three runs closed 0, 97 and 2,384 of 25
 
 The last two may help, and remain unmeasured on an idle machine. Neither can give a bound, because the store and the clients share the two cores, and their delays count toward the 5 s.
 Four cores closed no channel with 400,000 leases, in one run. A `DialTimeout` above 4 s lengthens the client's wait.
+
+## Large puts on the same connection
+
+One stock client renewed 1,000 leases with a TTL of 5 s, and kept 3,000 puts of 10 KB in flight. With a small share of a machine at a load average of 150-250, it lost 702-982 leases in four runs, and 989 with release 0.3.
+With a fair share neither release lost any, nor did a run that sent the puts through a second client.
+*Inferred from grpc-go's writer:* it sends one message of each stream in turn, so on a connection with a backlog each renewal waits for all puts.
