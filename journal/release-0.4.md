@@ -4,7 +4,7 @@ Times are p50 / p99 in ms. 0.3 is `83d10da`. "Idle" is an otherwise unused 32-co
 
 ## Latency and capacity
 
-Idle, three alternating runs, with one generator and no wrong answer. They predate the last fixes and the mirrored log: a repetition on the final code timed out without output, so only [the long run](#the-releases-checks) is of that code. [Thirteen further variants](latency-tuning.md) gained nothing. [Latency](real-process-latency.md) and [CPU time](request-cost.md) have the profiles and bottlenecks.
+Idle, three alternating runs, with one generator and no wrong answer. They predate the last fixes and the mirrored log: a repetition on the final code timed out without output, so only [the long run](#the-releases-checks) is of that code, and three rounds on a host that withheld 5-11 cores: writes 70 / 176, 59 / 110 and 57 / 92, against 270 / 2,130, 78 / 141 and 70 / 109 for 0.3, at a bill 3.5-3.8% higher. [Thirteen further variants](latency-tuning.md) gained nothing. [Latency](real-process-latency.md) and [CPU time](request-cost.md) have the profiles and bottlenecks.
 
 | | 0.3 | Now | Target | |
 |---|---|---|---|---|
@@ -52,7 +52,7 @@ One or two runs each. The wipes with 20 GB ran on an idle machine.
 | Next checkpoint after a wipe | 29-41 s | 60 s |
 | [50 million keys](many-keys.md), with 15 GB | 4x sustained; a wiped member serves after 11-24 s. **50 GB was not run** | |
 | 20 GB in 8 GiB | A p99 of 158-160 at 4x | |
-| [Pause of a move](move.md) at 1x, 20 GB, three members | 3.1 s without a write; the slowest took **6.8 s**, before the last fixes | 5 s |
+| [Pause of a move](move.md) at 1x, 20 GB, three members | 3.1 s without a write; the slowest took **6.8 s**, before the last fixes. The one run after them was void | 5 s |
 | [40,000 services](growth-target.md) on 35 VMs, 10 minutes | **295 / 7,537, and 25% of the writes failed**; no wrong answer. The VMs' network is the limit, and their idle p99 is 133-158. A quarter of the load ran without an error | 120 ms |
 | A zone is killed, or the store stalls, at that load | **231 leases expired** after late renewals; none. [One cause](saturated-client-links.md) is fixed, and a small reproduction then lost none instead of 125-199. The VMs were not run again | None |
 | One change to 40,000 watchers | 176 at p99 when otherwise idle; **2,949** at the full rates | 200 ms |
@@ -97,11 +97,12 @@ The product's code is that of 1a37d2c9. These ran beside each other, at a load a
 |---|---|
 | Upgrade from 0.3 with a rollback, the raise and random faults | Passed, at a fifth of the reference load |
 | Stored data of 0.1, 0.1.1, 0.2, 0.3 and 0.4, and logs of feature versions 1-5 | Passed |
+| `.ci/run` from a fresh clone of b8f7ef34 | Passed in 23 minutes |
 | Model; planted bugs | Passed; 94 of 94 caught |
-| Fresh simulation seeds | **8 of the first 6,900 fail**, none with a loss or a wrong answer. Four expire a lease late on a mirrored log (1.90), and three after a jump of the date at feature version 4 (4.23). In 2052000097, unlinked members recover after about 30 s instead of 20 |
+| Fresh simulation seeds | **25 of 20,000 fail**, none with a loss, a wrong answer or an early expiry. Ten of 2,200 with a mirrored log expire a lease late (the four that were traced are 1.90). Twelve of 500 with jumps of the date at feature version 4 expire one late or report too low a TTL (4.23; two traced). Three of 1,300 with capped links recover too slowly: 2052000097 (about 30 s), 2052006056 and 2052006120. The other 16,000 pass |
 | Reproduction cases | [Below](#reproduction-cases) |
-| The README's commands from a fresh clone; the tests on two cores | The commands work. The tests ran in parts: 72 unit packages and all suites of `tests/` before `faults` passed; the rest had not ended |
-| The reference load for 30 minutes | Seven members of 4 GiB with 6 GB: writes 48.6 / 79.9, reads 34.8 / 55.3, no error or wrong answer, and equal hashes. Two seconds exceeded 150 ms, in the first five minutes, which shared the machine with the planted bugs. The comparisons with etcd and the first version are the earlier ones above |
+| The README's commands from a fresh clone; the tests on two cores | The commands work. Every test package passed, in two invocations, because the first lost its build cache |
+| The reference load for 30 minutes | Seven members of 4 GiB with 6 GB on tmpfs: writes 48.6 / 79.9, reads 34.8 / 55.3, no error or wrong answer, and equal hashes. Two seconds exceeded 150 ms, in the first five minutes, which shared the machine with the planted bugs. The comparisons with etcd and the first version are the earlier ones above |
 
 ## Losses that remain
 
@@ -132,6 +133,7 @@ The product's code is that of 1a37d2c9. These ran beside each other, at a load a
 
 ## Reproduction cases
 
+Seven of the eight cases of `congestion/` passed once on the final code; `congestion-loses-leases` was cut off after 200 s, without a verdict.
 Of the 223 cases outside `congestion/`, 205 passed at once. The 14 that use MinIO, SeaweedFS or a split `revert` were given `--assume-durable-store` and `--allow-split`.
 
 | Cases | Result |
