@@ -110,7 +110,10 @@ func (b *bucket) probeWrites(ctx context.Context) error {
 }
 
 // isUnreachable reports whether the bucket has stopped answering this process's checks or writes.
-func (b *bucket) isUnreachable() bool {
+func (b *bucket) isUnreachable() bool { return b.isOverdue(&b.checks) || b.isOverdue(&b.writes) }
+
+// isOverdue reports whether the bucket has stopped answering the requests of counter.
+func (b *bucket) isOverdue(counter *unansweredRequests) bool {
 	s := b.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -120,7 +123,7 @@ func (b *bucket) isUnreachable() bool {
 			timeout = min(max(timeout, latencyFactor*other.marker.latency), maxFailureTimeout)
 		}
 	}
-	return b.checks.isOverdue(now, timeout, minFailureCount) || b.writes.isOverdue(now, timeout, minFailureCount)
+	return counter.isOverdue(now, timeout, minFailureCount)
 }
 
 func (b *bucket) isUnreachableFor(duration time.Duration) bool {
@@ -149,6 +152,9 @@ func (l link) isLost() bool {
 }
 
 func (l link) hasFailed() bool { return l.isLost() || l.isUnreachable() }
+
+// isReadable may be true for a bucket that refuses writes.
+func (l link) isReadable() bool { return !l.isLost() && !l.isOverdue(&l.checks) }
 
 // waitForMarker returns nil once check or a later one has found the marker. The bucket then had all of its entries when check was requested.
 func (l link) waitForMarker(ctx context.Context, check checkNumber) error {

@@ -213,7 +213,7 @@ func (c *chain) readEntry(ctx context.Context, key string, read request) error {
 		headAnswered := s.tasks.NewLatch()
 		// The probe outlives a read that finds the entry, because a cancellation would close its connection.
 		s.startRequest(func(ctx context.Context) {
-			if headErr = errHeadUnreachable; !c.getHead().isUnreachable() {
+			if headErr = errHeadUnreachable; !c.getHead().isOverdue(&c.getHead().checks) {
 				headErr = c.getHead().probeKey(ctx, key)
 			}
 			headAnswered.Open()

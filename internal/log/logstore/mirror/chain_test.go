@@ -77,6 +77,24 @@ func TestEntryThatTailLostIsNeverVacant(t *testing.T) {
 	}
 }
 
+func TestReadsContinueWhileBothBucketsRefuseWrites(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startMembers(1)[0]
+		for _, client := range p.clients {
+			client.Intercept = func(operation simstore.Operation, _ string) *simstore.Outcome {
+				if operation == simstore.OperationGet {
+					return nil
+				}
+				return &simstore.Outcome{DropRequest: true, Err: objectstore.ErrInternal}
+			}
+		}
+		require.Error(t, p.Create(f.ctx, firstKey, []byte("entry")))
+		f.sleep(5 * time.Second)
+		_, err := p.Get(f.ctx, firstKey)
+		assert.ErrorIs(t, err, objectstore.ErrNotFound)
+	})
+}
+
 func TestReaderFindsEntriesThatTailLost(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.createEntries(f.startProcess(RoleWriter), 1, 6)

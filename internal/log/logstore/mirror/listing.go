@@ -33,7 +33,7 @@ func (s copyListingStore) ListAfter(ctx context.Context, prefix, afterKey string
 // pageLister returns a chain's first limit objects above afterKey. They may include those of later chains in the same bucket.
 type pageLister func(c *chain, ctx context.Context, afterKey string, limit int) ([]objectstore.ObjectInfo, error)
 
-// listObjects omits a chain that is unavailable, but only if later objects show the gap. Otherwise the log would seem to end before it.
+// listObjects omits a chain with errOmitted, but only if later objects show the gap. Otherwise the log would seem to end before it.
 func (s *Store) listObjects(ctx context.Context, prefix, afterKey string, limit int, listPage pageLister) (objects []objectstore.ObjectInfo, err error) {
 	if prefix != logformat.KeyPrefix {
 		return s.Store.ListAfter(ctx, prefix, afterKey, limit)
@@ -52,7 +52,7 @@ func (s *Store) listObjects(ctx context.Context, prefix, afterKey string, limit 
 		if err = c.checkAvailable(ctx); err == nil {
 			page, err = listPage(c, ctx, afterKey, pageLimit)
 		}
-		if errors.Is(err, errUnavailable) {
+		if errors.Is(err, errOmitted) {
 			omission = err
 		} else if err != nil {
 			return nil, err

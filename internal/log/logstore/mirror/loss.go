@@ -12,28 +12,28 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
-// missingTimeout is how long the buckets of an earlier chain must be unreachable before a command does without their entries.
-const missingTimeout = 10 * time.Second
+// outageTimeout is how long a command waits for the unreachable buckets of an earlier chain.
+const outageTimeout = 10 * time.Second
 
-// errUnavailable reports a closed chain without a working bucket. Members take its entries for
-// unreadable, so they write and restore checkpoints above them. Commands report a gap.
-var errUnavailable = fmt.Errorf("%w: the log stores of an earlier chain have failed", objectstore.ErrInternal)
+var (
+	// ErrUnavailable reports a closed chain without a working bucket. Its entries are unreadable, which is not absent.
+	ErrUnavailable = fmt.Errorf("%w: the log stores of earlier entries are unavailable", objectstore.ErrInternal)
+	// errOmitted is an ErrUnavailable for entries that the process does without. A member writes and
+	// restores checkpoints above them. A command reports a gap, and needs proof that their buckets were emptied.
+	errOmitted = fmt.Errorf("%w", ErrUnavailable)
+)
 
 // isLost reports whether no active bucket has the chain's entries.
 func (c *chain) isLost() bool {
 	return !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.isLost() })
 }
 
-// checkAvailable returns errUnavailable, nil or the error of ctx. A command first waits out a short outage.
+// checkAvailable returns ErrUnavailable, nil or the error of ctx. A command first waits out a short outage.
 func (c *chain) checkAvailable(ctx context.Context) error {
 	s := c.store
-	for c.isClosed() && !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.hasFailed() }) {
-		if s.config.Role == RoleMember || !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.isLost() && !l.isUnreachableFor(missingTimeout) }) {
-			if s.config.Role != RoleMember && !c.isReportedMissing.Swap(true) {
-				s.logger.Warn("the log stores of earlier entries are emptied or unreachable, so those entries count as missing",
-					"log_stores", c.listActiveURLs(), "first_position", c.FirstSegment*s.config.Identity.SegmentSize)
-			}
-			return fmt.Errorf("%w: %v, from segment %d", errUnavailable, c.listActiveURLs(), c.FirstSegment)
+	for c.isClosed() && !slices.ContainsFunc(c.listActiveLinks(), link.isReadable) {
+		if s.config.Role == RoleMember || !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.isLost() && !l.isUnreachableFor(outageTimeout) }) {
+			return c.newUnavailableError()
 		}
 		c.markUsed()
 		if err := s.tasks.Sleep(ctx, tickInterval); err != nil {
@@ -41,6 +41,20 @@ func (c *chain) checkAvailable(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (c *chain) newUnavailableError() error {
+	s, cause := c.store, errOmitted
+	firstPosition := c.FirstSegment * s.config.Identity.SegmentSize
+	switch {
+	case s.config.Role == RoleMember:
+	case !c.isLost() && !s.config.SkipsUnreachable:
+		cause = ErrUnavailable
+	case !c.isReportedMissing.Swap(true):
+		s.logger.Warn("the log stores of earlier entries are emptied or unreachable, so those entries count as missing",
+			"log_stores", c.listActiveURLs(), "first_position", firstPosition)
+	}
+	return fmt.Errorf("%w: %v, from position %d", cause, c.listActiveURLs(), firstPosition)
 }
 
 // IsDispensable reports whether a later chain than that of position has two checkpoints. It retries until ctx ends.
@@ -72,7 +86,7 @@ func (s *Store) IsDispensable(ctx context.Context, position uint64) (bool, error
 func (s *Store) hasEntriesFrom(ctx context.Context, segment uint64) (bool, error) {
 	position := segment * s.config.Identity.SegmentSize
 	// The GET is cheaper, and a faulty listing can be empty.
-	if _, err := s.GetPrefix(ctx, logformat.FormatKey(position), 1); !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, errUnavailable) {
+	if _, err := s.GetPrefix(ctx, logformat.FormatKey(position), 1); !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, ErrUnavailable) {
 		return err == nil, err
 	}
 	objects, err := s.ListAfter(ctx, logformat.KeyPrefix, logformat.FormatKey(position), 1)

@@ -128,6 +128,28 @@ func TestLostEarlierChainIsUnreadableAndNeverVacant(t *testing.T) {
 	})
 }
 
+func TestCommandNeverTakesUnreachableEarlierChainForMissing(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		_, boundary := failOverAndRecover(f)
+		f.buckets[tailURL].Outage = simstore.OutageRefuse
+		reader := f.startProcess(RoleReader)
+		for range 3 {
+			_, err := reader.Get(f.ctx, logformat.FormatKey(3))
+			assert.NotErrorIs(t, err, objectstore.ErrNotFound)
+			_, err = reader.List(f.ctx, logformat.KeyPrefix, 0)
+			assert.Error(t, err)
+			f.sleep(outageTimeout)
+		}
+		_, err := reader.Get(f.ctx, logformat.FormatKey(3))
+		assert.ErrorIs(t, err, ErrUnavailable)
+		assert.Equal(t, listRange(boundary, boundary+7), f.listPositions(reader, boundary-1, 0))
+
+		f.buckets[tailURL].Outage = simstore.OutageNone
+		f.sleep(time.Second)
+		assert.Equal(t, listRange(1, boundary+7), f.listPositions(reader, 0, 0))
+	})
+}
+
 func TestCommandTakesEntriesOfFailedEarlierChainForMissing(t *testing.T) {
 	for name, failTail := range map[string]func(*fixture){
 		"emptied":     func(f *fixture) { f.emptyBucket(tailURL) },
@@ -138,6 +160,7 @@ func TestCommandTakesEntriesOfFailedEarlierChainForMissing(t *testing.T) {
 				_, boundary := failOverAndRecover(f)
 				failTail(f)
 				reader := f.startProcess(RoleReader)
+				reader.config.SkipsUnreachable = name == "unreachable"
 				store := reader.config.Main
 				store.Store, store.Timeout = reader, 2*time.Second
 				require.NoError(t, store.Do(f.ctx, cluster.IdentityKey, reader.ConfirmBuckets))

@@ -58,6 +58,8 @@ const (
 type Options struct {
 	OpenBucket Opener
 	Role       Role
+	// SkipsUnreachable has a command take the entries of an unreachable earlier chain for missing. It needs the operator's consent to a gap.
+	SkipsUnreachable bool
 	// CountMembers, if set, returns the number of members that may be running. Reports from most of them shorten a failover.
 	CountMembers func() int
 	// HasTwoCheckpointsFrom, if set, reports whether two verified checkpoints are at or above position. Without it, no chain is dispensable.
@@ -153,7 +155,7 @@ func (s *Store) readObject(ctx context.Context, key string, read request) error 
 	if err != nil {
 		return err
 	}
-	if err = c.readEntry(ctx, key, read); errors.Is(err, errUnavailable) && s.config.Role != RoleMember {
+	if err = c.readEntry(ctx, key, read); errors.Is(err, errOmitted) && s.config.Role != RoleMember {
 		// Without later entries, a gap would look like the end of the log.
 		if hasLaterEntries, _ := c.checkLaterEntries(ctx); hasLaterEntries {
 			return fmt.Errorf("%s was only in %v: %w", key, c.listActiveURLs(), objectstore.ErrNotFound)
