@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/audit"
@@ -40,8 +41,7 @@ func (m *member) runMemberships(ctx context.Context, port *peerPort) error {
 
 // checkIDIsFree returns errDuplicateID if the process in the record of m.id answers.
 func (m *member) checkIDIsFree(ctx context.Context, ownPeerURL string) error {
-	store := retry.Store{Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, Logger: m.logger, Timeout: recordReadTimeout}
-	record, err := registry.ReadRecord(ctx, store, m.id)
+	record, err := registry.ReadRecord(ctx, m.newRetryStore(), m.id)
 	if errors.Is(err, retry.ErrUnreadable) {
 		return nil // The registry finds a duplicate by its later heartbeats.
 	}
@@ -70,7 +70,7 @@ func (m *member) runMembership(ctx context.Context, port *peerPort) error {
 	membershipCtx, endMembership := context.WithCancelCause(ctx)
 	defer endMembership(nil)
 	m.registry = registry.New(registry.Config{
-		Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, Logger: m.logger, ClusterID: m.identity.ClusterID,
+		Scheduler: scheduler.System{}, Store: logstore.GuardRareMutations(m.newRetryStore(), m.identity), Clock: m.store, Logger: m.logger, ClusterID: m.identity.ClusterID,
 		Member: registry.Member{
 			ID: m.id, Name: m.config.Name, Zone: m.config.Zone, Version: m.config.Version, FeatureVersion: command.FeatureVersion,
 			ClientURLs: m.listener.AdvertisedURLs(), PeerURLs: []string{peerURL}, PublicKey: m.listener.GetTagKey().GetPublicKey(),
@@ -92,6 +92,7 @@ func (m *member) runMembership(ctx context.Context, port *peerPort) error {
 	group, groupCtx := errgroup.WithContext(membershipCtx)
 	group.Go(func() error { return m.registry.Run(groupCtx) })
 	group.Go(func() error { return m.followLog(groupCtx) })
+	group.Go(func() error { return m.runSealChecks(groupCtx) })
 	group.Go(func() error { return m.runDiskMonitor(groupCtx) })
 	group.Go(func() error { return m.runLifecycleChecks(groupCtx) })
 	group.Go(func() error { return m.peers.runTagKeySharing(groupCtx) })

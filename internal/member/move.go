@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
+	"github.com/nilvane/tailrace/internal/replica/audit"
 )
 
 const (
@@ -26,6 +27,8 @@ const (
 	activationWarningInterval = 10 * time.Second
 	// followHoldTimeout is how long clients' new connections wait after a seal. gRPC's own timeout is 20 s.
 	followHoldTimeout = 10 * time.Second
+	sealCheckInterval = 2 * time.Second
+	sealCheckTimeout  = 10 * time.Second
 )
 
 // StoreOpener opens a log store or the target of a move, with the member's own endpoints and credentials.
@@ -40,31 +43,78 @@ func (m *member) runAcrossMoves(ctx context.Context, move cluster.Move, port *pe
 	defer m.targetTest.stop()
 	ctx = retry.WithUrgency(ctx, &m.urgency)
 	for {
-		if move.ID == 0 {
-			err := m.runMemberships(ctx, port)
-			sealed, isSealed := errors.AsType[*logformat.SealedError](err)
-			if !isSealed {
-				return err
-			}
-			move = cluster.Move{ID: sealed.Seal.MoveID, ClusterID: sealed.Seal.ClusterID, TargetURL: sealed.Seal.TargetURL}
-		}
-		source := m.store.Location()
-		if err := m.followMove(ctx, move, port, metrics); err != nil {
-			return newFollowError(source, move, err)
-		}
 		var err error
-		if move, err = m.findSealedMove(ctx); err != nil {
-			return fmt.Errorf("%s: %w", m.store.Location(), err)
+		if move.ID == 0 {
+			err = m.runMemberships(ctx, port)
+		} else if err = m.followMove(ctx, move, port, metrics); err != nil {
+			err = newFollowError(m.store.Location(), move, err)
+		} else if move, err = m.findSealedMove(ctx); err != nil {
+			err = fmt.Errorf("%s: %w", m.store.Location(), err)
+		} else {
+			continue
+		}
+		if sealed, isSealed := errors.AsType[*logformat.SealedError](err); isSealed && move.ID == 0 {
+			move = cluster.Move{ID: sealed.Seal.MoveID, ClusterID: sealed.Seal.ClusterID, TargetURL: sealed.Seal.TargetURL}
+			continue
+		}
+		if move.ID == 0 && !audit.IsPrefixLost(err) || !m.hasMovedBack(ctx) {
+			return err
+		}
+		m.logger.Warn("the cluster has moved away and back unseen by this member, which opens it again", "store", m.store.Location().String())
+		m.targetTest.stop()
+		m.targetTest = targetTest{}
+		if move, err = m.waitForStore(port.traceStoreRoute(ctx)); err != nil {
+			return err
 		}
 	}
+}
+
+// hasMovedBack reports whether m.store holds another incarnation of the member's cluster.
+func (m *member) hasMovedBack(ctx context.Context) bool {
+	stored, err := cluster.Load(ctx, m.store)
+	return err == nil && stored.ClusterID == m.identity.ClusterID && stored.GetIncarnation() != m.identity.GetIncarnation()
+}
+
+// runSealChecks returns a *logformat.SealedError if the log is sealed while the member does not see its end.
+// The log reads a segment only under a pin, which a source that has become read-only refuses.
+func (m *member) runSealChecks(ctx context.Context) error {
+	for {
+		if err := (scheduler.System{}).Sleep(ctx, sealCheckInterval); err != nil {
+			return err
+		}
+		if g := m.current.Load(); g == nil || g.IsStoreReachable() {
+			continue
+		}
+		if move := m.checkSeal(ctx); move.ID != 0 {
+			m.listener.HoldConnections(followHoldTimeout)
+			return &logformat.SealedError{Seal: logformat.Seal{ClusterID: move.ClusterID, MoveID: move.ID, TargetURL: move.TargetURL}}
+		}
+	}
+}
+
+// checkSeal is one attempt of findSealedMove. It returns the zero value unless the seal is certain.
+func (m *member) checkSeal(ctx context.Context) cluster.Move {
+	probeCtx, cancel := context.WithTimeout(ctx, sealCheckTimeout)
+	defer cancel()
+	if _, err := m.store.Get(probeCtx, cluster.MoveKey); err != nil {
+		return cluster.Move{}
+	}
+	move, err := m.findSealedMove(ctx)
+	if err != nil || move.ID == 0 || m.hasMovedBack(ctx) {
+		return cluster.Move{}
+	}
+	return move
+}
+
+func (m *member) newRetryStore() retry.Store {
+	return retry.Store{Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, Logger: m.logger, Timeout: recordReadTimeout}
 }
 
 // readLog passes the log of m.store to read, which must not keep it.
 func (m *member) readLog(ctx context.Context, read func(*logstore.Store) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	bucket := retry.Store{Scheduler: scheduler.System{}, Store: m.store, Clock: m.store, Logger: m.logger, Timeout: recordReadTimeout}
-	logStore := logstore.Open(ctx, bucket, m.identity, mirror.Options{OpenBucket: m.logBuckets.OpenBucket})
+	logStore := logstore.Open(ctx, m.newRetryStore(), m.identity, mirror.Options{OpenBucket: m.logBuckets.OpenBucket})
 	if err := logStore.WaitForLogBuckets(ctx); err != nil {
 		return err
 	}

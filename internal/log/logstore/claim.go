@@ -26,6 +26,10 @@ func (s *Store) CreateEntry(ctx context.Context, position uint64, body []byte) e
 	if err := s.bucket.Store.Create(ctx, logformat.FormatKey(position), body); err != nil {
 		return err
 	}
+	if now := s.bucket.Scheduler.Now(); now-sentAt >= maxRequestDuration {
+		// The position may have held a seal, in a prefix that was emptied before the PUT arrived.
+		return s.WaitForIdentity(ctx, now)
+	}
 	return s.WaitForIdentity(ctx, sentAt-identityCheckLifetime)
 }
 

@@ -1,8 +1,8 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
@@ -20,19 +20,22 @@ const (
 	// identityCheckLifetime is the age at which an entry also waits for the result.
 	// A busy member never reaches it. journal/contradictions.md has the alternatives.
 	identityCheckLifetime = 1500 * time.Millisecond
+	// maxRequestDuration is the duration from which a request may have spanned a move and the reuse of the prefix, in a partition or a pause.
+	maxRequestDuration = 3 * time.Second
 	// identityCheckTimeout only frees the connection, because a slow check is hedged.
 	identityCheckTimeout  = 15 * time.Second
 	minIdentityHedgeDelay = 100 * time.Millisecond
 )
 
-// identityChecker reads cluster.json to learn whether the prefix still belongs to the cluster. A deleted prefix
-// accepts every claim, and in a prefix that was initialised again, the collector would delete another cluster's objects.
+// identityChecker reads cluster.json to learn whether the prefix is still the incarnation that the process opened. A deleted
+// prefix accepts every claim. One that is used again has another cluster's objects, or this cluster's log in other buckets.
 //
 // A check counts from the time at which it was sent. confirmedAt never decreases, and failure is set at most once.
 type identityChecker struct {
-	store     objectstore.Store
-	scheduler scheduler.Scheduler
-	clusterID uint64
+	store       objectstore.Store
+	clock       objectstore.Clock
+	scheduler   scheduler.Scheduler
+	incarnation cluster.Incarnation
 	// failed opens once failure is set.
 	failed scheduler.Latch
 
@@ -41,36 +44,43 @@ type identityChecker struct {
 	confirmedAt, startedAt time.Duration
 	// recentLatencies are those of the last answered checks. The lower one is the usual latency, so one outlier delays no hedge.
 	recentLatencies [2]time.Duration
+	// The store's date had jumped dateJumpCount times at jumpedAt.
+	dateJumpCount uint64
+	jumpedAt      time.Duration
+	// malformedCount consecutive responses were not valid JSON.
+	malformedCount int
 	// answered opens at the next answer to a check.
 	answered scheduler.Latch
 	failure  error
 }
 
-func newIdentityChecker(tasks scheduler.Scheduler, store objectstore.Store, clusterID uint64) *identityChecker {
+func newIdentityChecker(bucket retry.Store, incarnation cluster.Incarnation) *identityChecker {
+	tasks := bucket.Scheduler
 	expiredTime := tasks.Now() - 2*identityCheckLifetime
 	return &identityChecker{
-		store: store, scheduler: tasks, clusterID: clusterID,
-		failed: tasks.NewLatch(), answered: tasks.NewLatch(), confirmedAt: expiredTime, startedAt: expiredTime,
+		store: bucket.Store, clock: bucket.Clock, scheduler: tasks, incarnation: incarnation,
+		failed: tasks.NewLatch(), answered: tasks.NewLatch(), confirmedAt: expiredTime, startedAt: expiredTime, jumpedAt: expiredTime,
 	}
 }
 
 // checkIdentity makes one attempt. It returns nil if the store has answered,
 // after which getFailure has the result.
 func (c *identityChecker) checkIdentity(ctx context.Context) error {
-	sentAt, evidence := c.scheduler.Now(), ""
-	var stored struct {
-		ClusterID uint64 `json:"cluster_id,string"`
-	}
-	switch object, err := c.store.Get(ctx, cluster.IdentityKey); {
+	sentAt := c.scheduler.Now()
+	var mismatch error
+	switch body, err := c.store.Get(ctx, cluster.IdentityKey); {
 	case errors.Is(err, objectstore.ErrNotFound):
-		evidence = fmt.Sprintf("is missing, so the prefix of cluster %x was deleted or has expired", c.clusterID)
+		mismatch = fmt.Errorf("is missing, so the prefix of cluster %x was deleted or has expired", c.incarnation.ClusterID)
 	case err != nil:
 		return err
-	case json.Unmarshal(object, &stored) == nil && stored.ClusterID != c.clusterID:
-		evidence = fmt.Sprintf("names cluster %x instead of %x, so the prefix was initialised again", stored.ClusterID, c.clusterID)
+	default:
+		mismatch = c.incarnation.CheckObject(body)
 	}
-	if evidence != "" {
-		c.setFailure(&objectstore.ContradictionError{Key: cluster.IdentityKey, Evidence: evidence})
+	if c.mayBeDamagedInTransit(mismatch) {
+		return fmt.Errorf("%s %w", cluster.IdentityKey, mismatch)
+	}
+	if mismatch != nil {
+		c.setFailure(&objectstore.ContradictionError{Key: cluster.IdentityKey, Evidence: mismatch.Error()})
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -79,6 +89,36 @@ func (c *identityChecker) checkIdentity(ctx context.Context) error {
 	c.answered.Open()
 	c.answered = c.scheduler.NewLatch()
 	return nil
+}
+
+// mayBeDamagedInTransit takes the result of each comparison, and reports whether it is too early to count as evidence.
+func (c *identityChecker) mayBeDamagedInTransit(mismatch error) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !errors.Is(mismatch, cluster.ErrMalformedIdentity) {
+		c.malformedCount = 0
+		return false
+	}
+	c.malformedCount++
+	return c.malformedCount < MaxDecodeFailures
+}
+
+// getDateJumpTime returns when the last jump of the store's date was noticed. Earlier checks count
+// for nothing, because the machine may have been suspended, which the scheduler's clock omits.
+func (c *identityChecker) getDateJumpTime() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if count := c.clock.CountDateJumps(); count != c.dateJumpCount {
+		c.dateJumpCount, c.jumpedAt = count, c.scheduler.Now()
+	}
+	return c.jumpedAt
+}
+
+func (c *identityChecker) isConfirmedWithin(age time.Duration) bool {
+	jumpedAt := c.getDateJumpTime()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.confirmedAt >= jumpedAt && c.scheduler.Now()-c.confirmedAt < age
 }
 
 func (c *identityChecker) setFailure(failure *objectstore.ContradictionError) {
@@ -98,16 +138,16 @@ func (c *identityChecker) getFailure() error {
 
 // confirmIdentity precedes a mutation of background work.
 func (c *identityChecker) confirmIdentity(ctx context.Context) error {
-	c.mutex.Lock()
-	isDue := c.scheduler.Now()-c.confirmedAt >= identityCheckLifetime
-	c.mutex.Unlock()
-	if !isDue {
+	if c.isConfirmedWithin(identityCheckLifetime) {
 		// Otherwise each of many concurrent mutations would send its own check at the expiry.
 		c.startCheck(c.scheduler.Now() - identityCheckInterval)
-	} else if err := c.checkIdentity(ctx); err != nil {
-		return err
+		return c.getFailure()
 	}
-	return c.getFailure()
+	err := c.checkIdentity(ctx)
+	if err == nil && !c.isConfirmedWithin(maxRequestDuration) {
+		err = c.checkIdentity(ctx) // The response may predate a pause.
+	}
+	return cmp.Or(err, c.getFailure())
 }
 
 // startCheck starts a check, unless one was sent at or after since.
@@ -127,6 +167,7 @@ func (c *identityChecker) startCheck(since time.Duration) {
 
 // waitForCheck returns nil once a check that was sent at or after since has succeeded.
 func (c *identityChecker) waitForCheck(ctx context.Context, since time.Duration) error {
+	since = max(since, c.getDateJumpTime())
 	c.startCheck(since)
 	for startTime := c.scheduler.Now(); ; {
 		c.mutex.Lock()
@@ -155,7 +196,7 @@ func (c *identityChecker) waitForRecentCheck(ctx context.Context) error {
 	return c.waitForCheck(ctx, now-identityCheckLifetime)
 }
 
-// CheckIdentity reads cluster.json, and returns an *objectstore.ContradictionError if the prefix no longer belongs to the cluster.
+// CheckIdentity reads cluster.json, and returns an *objectstore.ContradictionError if the prefix is no longer the incarnation that was opened.
 func (s *Store) CheckIdentity(ctx context.Context) error {
 	if err := s.bucket.Do(ctx, cluster.IdentityKey, s.identity.checkIdentity); err != nil {
 		return err
@@ -181,7 +222,15 @@ func (s *Store) WaitForIdentityFailure(ctx context.Context) error {
 
 // GuardMutations wraps a store of the cluster's other objects, so that each mutation follows a recent identity check.
 func (s *Store) GuardMutations(store objectstore.Store) objectstore.Store {
-	return guardedStore{Store: store, identity: s.identity}
+	return guardedStore{Store: store, confirmIdentity: s.identity.confirmIdentity}
+}
+
+// GuardRareMutations is GuardMutations for a caller that outlives a Store. Each mutation has a check of its own, so no failure is permanent.
+func GuardRareMutations(bucket retry.Store, identity cluster.Identity) objectstore.Store {
+	return guardedStore{Store: bucket.Store, confirmIdentity: func(ctx context.Context) error {
+		checker := newIdentityChecker(bucket, identity.GetIncarnation())
+		return checker.confirmIdentity(ctx)
+	}}
 }
 
 func (s *Store) getGuardedBucket(timeout time.Duration) retry.Store {
@@ -192,32 +241,32 @@ func (s *Store) getGuardedBucket(timeout time.Duration) retry.Store {
 
 type guardedStore struct {
 	objectstore.Store
-	identity *identityChecker
+	confirmIdentity func(context.Context) error
 }
 
 func (g guardedStore) Create(ctx context.Context, key string, body []byte) error {
-	if err := g.identity.confirmIdentity(ctx); err != nil {
+	if err := g.confirmIdentity(ctx); err != nil {
 		return err
 	}
 	return g.Store.Create(ctx, key, body)
 }
 
 func (g guardedStore) Put(ctx context.Context, key string, body []byte) error {
-	if err := g.identity.confirmIdentity(ctx); err != nil {
+	if err := g.confirmIdentity(ctx); err != nil {
 		return err
 	}
 	return g.Store.Put(ctx, key, body)
 }
 
 func (g guardedStore) Copy(ctx context.Context, sourceKey, targetKey string) ([]byte, error) {
-	if err := g.identity.confirmIdentity(ctx); err != nil {
+	if err := g.confirmIdentity(ctx); err != nil {
 		return nil, err
 	}
 	return g.Store.Copy(ctx, sourceKey, targetKey)
 }
 
 func (g guardedStore) Delete(ctx context.Context, keys ...string) error {
-	if err := g.identity.confirmIdentity(ctx); err != nil {
+	if err := g.confirmIdentity(ctx); err != nil {
 		return err
 	}
 	return g.Store.Delete(ctx, keys...)

@@ -3,7 +3,7 @@
 //
 //   - What an object means: classifyObject.
 //   - How the log is listed: listPage. When a listing counts as complete: ScanPositions.
-//   - Whether the prefix still belongs to the cluster: identityChecker.
+//   - Whether the prefix is still the incarnation that was opened: identityChecker.
 //   - Which responses wait for that check: CreateEntry, FetchEntry and FetchPrefix.
 //   - Whether a position may have been truncated: IsRetired.
 //   - Which buckets hold a position, if the log has its own: package mirror.
@@ -25,7 +25,7 @@ import (
 // Store is the stored log of one cluster. It is safe for concurrent use.
 // Unless a method says otherwise, it retries until ctx ends.
 //
-// Once a check has found that the prefix is no longer the cluster's, the failure is permanent:
+// Once a check has found that the prefix is another incarnation, the failure is permanent:
 // no further mutation is sent, and CreateEntry, FetchEntry and FetchPrefix confirm no entry.
 type Store struct {
 	bucket                                retry.Store
@@ -52,7 +52,7 @@ func newStore(bucket retry.Store, identity cluster.Identity) *Store {
 	}
 	return &Store{
 		bucket: bucket, clusterID: identity.ClusterID, segmentSize: identity.SegmentSize, firstPosition: identity.GetFirstPosition(),
-		identity: newIdentityChecker(bucket.Scheduler, bucket.Store, identity.ClusterID), hasReadFailed: new(atomic.Bool),
+		identity: newIdentityChecker(bucket, identity.GetIncarnation()), hasReadFailed: new(atomic.Bool),
 	}
 }
 

@@ -81,8 +81,8 @@ func (t *Transport) ReloadAuthority(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case identity.ClusterID != t.config.Identity.ClusterID:
-		return fmt.Errorf("%s names cluster %x, expected %x", cluster.IdentityKey, identity.ClusterID, t.config.Identity.ClusterID)
+	case identity.GetIncarnation() != t.config.Identity.GetIncarnation():
+		return fmt.Errorf("%s names cluster and move %x, expected %x", cluster.IdentityKey, identity.GetIncarnation(), t.config.Identity.GetIncarnation())
 	case identity.PeerCA == t.credentials.current.Load().authority:
 		return nil
 	}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -28,8 +31,9 @@ const (
 )
 
 var (
-	errOtherPrefix  = errors.New("peer does not use the same live bucket prefix")
-	errStillRefused = errors.New("peer was found on another bucket prefix")
+	errOtherPrefix      = errors.New("peer does not use the same live bucket prefix")
+	errOtherIncarnation = errors.New("peer has opened the cluster before or after another move")
+	errStillRefused     = errors.New("peer was found on another bucket prefix")
 )
 
 // prover lets the two ends of a connection prove that they use the same live prefix.
@@ -40,8 +44,12 @@ var (
 // passes in one direction only. Using the same prefix is transitive, so two processes
 // that have proved it to a common process, or to each other, need no store request.
 // That lets a member reconnect during a store outage, even to a restarted peer.
+//
+// Both ends must also have opened the same incarnation of the prefix. A member that has
+// missed a move and the move back finds every challenge, but follows another log.
 type prover struct {
-	store objectstore.Store
+	store       objectstore.Store
+	incarnation cluster.Incarnation
 	// requestTimeout is below the idle timeout of the end that waits for the result.
 	requestTimeout time.Duration
 	processID      uint64
@@ -60,6 +68,8 @@ type (
 	introduction struct {
 		ProcessID uint64   `json:"process_id"`
 		ProvenIDs []uint64 `json:"proven_ids"`
+		// MoveID is that of the cluster.Incarnation. Releases up to 0.4 omit it.
+		MoveID *uint64 `json:"move_id"`
 	}
 	challengeMessage struct {
 		ID uint64 `json:"challenge_id"`
@@ -85,9 +95,9 @@ type challenge struct {
 }
 
 // newProver runs its background requests in goroutines, and deletes its challenges when ctx ends.
-func newProver(ctx context.Context, goroutines *sync.WaitGroup, store objectstore.Store, idleTimeout time.Duration) *prover {
+func newProver(ctx context.Context, goroutines *sync.WaitGroup, store objectstore.Store, incarnation cluster.Incarnation, idleTimeout time.Duration) *prover {
 	return &prover{
-		store: store, requestTimeout: min(idleTimeout, defaultIdleTimeout) * 5 / 6, processID: rand.Uint64(),
+		store: store, incarnation: incarnation, requestTimeout: min(idleTimeout, defaultIdleTimeout) * 5 / 6, processID: rand.Uint64(),
 		ctx: ctx, goroutines: goroutines, refusalTimes: map[uint64]time.Time{},
 	}
 }
@@ -111,18 +121,21 @@ func exchangeMessages[Message any](s stream, own Message) (other Message, err er
 // provePrefix returns nil if the other end of s, which calls it too, uses the same prefix.
 func (p *prover) provePrefix(ctx context.Context, s stream) error {
 	p.mutex.Lock()
-	own := introduction{ProcessID: p.processID, ProvenIDs: slices.Clone(p.provenIDs)}
+	own := introduction{ProcessID: p.processID, ProvenIDs: slices.Clone(p.provenIDs), MoveID: &p.incarnation.MoveID}
 	p.mutex.Unlock()
 	other, err := exchangeMessages(s, own)
 	if err != nil {
 		return err
+	}
+	if other.MoveID != nil && *other.MoveID != p.incarnation.MoveID {
+		return fmt.Errorf("%w: it has move %x, and this member %x", errOtherIncarnation, *other.MoveID, p.incarnation.MoveID)
 	}
 	ownIDs := own.listIDs()
 	if !slices.ContainsFunc(other.listIDs(), func(id uint64) bool { return slices.Contains(ownIDs, id) }) {
 		if p.isRefused(other.ProcessID) {
 			return errStillRefused
 		}
-		if err = p.exchangeChallenges(ctx, s); errors.Is(err, errOtherPrefix) {
+		if err = p.exchangeChallenges(ctx, s, other); errors.Is(err, errOtherPrefix) {
 			p.recordRefusal(other.ProcessID)
 		}
 		if err != nil {
@@ -133,7 +146,7 @@ func (p *prover) provePrefix(ctx context.Context, s stream) error {
 	return nil
 }
 
-func (p *prover) exchangeChallenges(ctx context.Context, s stream) error {
+func (p *prover) exchangeChallenges(ctx context.Context, s stream, peer introduction) error {
 	own := p.getChallenge()
 	if <-own.created; own.err != nil {
 		return own.err
@@ -144,8 +157,13 @@ func (p *prover) exchangeChallenges(ctx context.Context, s stream) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.requestTimeout)
 	defer cancel()
-	if _, err = p.store.Get(ctx, cluster.FormatProofKey(other.ID)); err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-		return err
+	var identityCheck errgroup.Group
+	if peer.MoveID == nil {
+		identityCheck.Go(func() error { return p.checkIncarnation(ctx) })
+	}
+	_, err = p.store.Get(ctx, cluster.FormatProofKey(other.ID))
+	if identityErr := identityCheck.Wait(); identityErr != nil || err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		return cmp.Or(identityErr, err)
 	}
 	ownVerdict := verdict{IsFound: err == nil}
 	otherVerdict, err := exchangeMessages(s, ownVerdict)
@@ -161,6 +179,18 @@ func (p *prover) exchangeChallenges(ctx context.Context, s stream) error {
 		return errors.New("challenge was deleted during the handshake")
 	}
 	return fmt.Errorf("%w (this member sees the peer's writes: %t, the peer sees this member's: %t)", errOtherPrefix, ownVerdict.IsFound, otherVerdict.IsFound)
+}
+
+// checkIncarnation keeps this member from a peer that cannot name its incarnation, and may have opened a later one.
+func (p *prover) checkIncarnation(ctx context.Context) error {
+	body, err := p.store.Get(ctx, cluster.IdentityKey)
+	if err == nil {
+		err = p.incarnation.CheckObject(body)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", cluster.IdentityKey, err)
+	}
+	return nil
 }
 
 // getChallenge shares one object between handshakes, so that joining many members takes one PUT.

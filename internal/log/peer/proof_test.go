@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -67,7 +68,7 @@ func (c *memoryClient) Delete(_ context.Context, keys ...string) error {
 func startProver(t testing.TB, client *memoryClient) *prover {
 	var goroutines sync.WaitGroup
 	t.Cleanup(goroutines.Wait)
-	return newProver(t.Context(), &goroutines, client, waitTimeout)
+	return newProver(t.Context(), &goroutines, client, cluster.Incarnation{}, waitTimeout)
 }
 
 func newPlainStream(socket net.Conn) stream {

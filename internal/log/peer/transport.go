@@ -101,7 +101,7 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.prover = newProver(t.ctx, &t.goroutines, config.Store, config.IdleTimeout)
+	t.prover = newProver(t.ctx, &t.goroutines, config.Store, config.Identity.GetIncarnation(), config.IdleTimeout)
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.runAuthorityReloads)
 	return t, nil

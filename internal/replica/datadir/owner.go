@@ -20,6 +20,8 @@ type ownerRecord struct {
 	InitialSettings command.Settings `json:"initial_settings,omitzero"`
 	// MovedToURL is the cluster's prefix, if that is the target of a move.
 	MovedToURL string `json:"moved_to,omitempty"`
+	// MoveID accompanies MovedToURL. Releases up to 0.4 ignore and omit it.
+	MoveID uint64 `json:"move_id,string,omitempty"`
 }
 
 // loadOwner returns the zero value if the directory has no record, as one of release 0.1.
@@ -48,6 +50,15 @@ func (d *Directory) CheckOwner(identity cluster.Identity) error {
 		state.ErrWrongCluster, owner.ClusterID, cluster.IdentityKey, identity.ClusterID, formatRebuildAdvice(d.path, d.ReadStoredPosition()))
 }
 
+// IsOfOtherIncarnation reports whether the directory is known to have last followed the cluster of identity before or after another move.
+func (d *Directory) IsOfOtherIncarnation(identity cluster.Identity) bool {
+	owner, _ := d.loadOwner() // The zero value names no cluster.
+	if owner.MoveID == 0 && owner.MovedToURL != "" {
+		return owner.ClusterID == identity.ClusterID && owner.MovedToURL != identity.Origin.TargetURL
+	}
+	return owner.ClusterID == identity.ClusterID && owner.MoveID != identity.Origin.MoveID
+}
+
 // readLastPositionOf returns the last position that the directory has applied, or 0 if its files do not tell.
 func (d *Directory) readLastPositionOf(clusterID uint64) uint64 {
 	applied, _ := loadAppliedEntries(d.fs, d.GetPath(appliedName), clusterID) // An unreadable file counts as empty.
@@ -59,7 +70,7 @@ func (d *Directory) HasOwner() bool { return d.Contains(ownerName) }
 
 // SaveOwner records that the directory belongs to the cluster of identity.
 func (d *Directory) SaveOwner(identity cluster.Identity) error {
-	owner := ownerRecord{ownerFormatVersion, identity.ClusterID, identity.InitialSettings, identity.Origin.TargetURL}
+	owner := ownerRecord{ownerFormatVersion, identity.ClusterID, identity.InitialSettings, identity.Origin.TargetURL, identity.Origin.MoveID}
 	if stored, err := d.loadOwner(); err != nil || stored == owner {
 		return err
 	}

@@ -51,8 +51,9 @@ type fixture struct {
 	bucket     *simstore.Bucket
 	members    []*testMember
 	writeCount int64
-	// initialSettings are those of the identity.
+	// initialSettings and origin are those of the identity.
 	initialSettings command.Settings
+	origin          cluster.Origin
 	// checkpointInterval and logRetention apply to members that start afterwards.
 	checkpointInterval, logRetention time.Duration
 	chunkSize                        int64
@@ -174,7 +175,7 @@ func (f *fixture) startMember(member *testMember) {
 			return nil
 		})),
 	}
-	config.Identity.InitialSettings = f.initialSettings
+	config.Identity.InitialSettings, config.Identity.Origin = f.initialSettings, f.origin
 	config.Registry = registry.New(registry.Config{
 		Scheduler: member.process, Store: member.client, Clock: member.client, Logger: config.Logger,
 		ClusterID: identity.ClusterID, Member: registry.Member{ID: config.MemberID, Name: member.name}, LogRetention: f.logRetention,

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -62,6 +63,10 @@ func (o *opener) openState(ctx context.Context) error {
 		return err
 	}
 	stop, err := o.config.Directory.LoadStop()
+	if stop != nil && stop.Cause.Key == cluster.IdentityKey && o.config.Directory.IsOfOtherIncarnation(o.config.Identity) {
+		// The member has missed a seal, and the lost prefix was the move's source. CheckLocalState compares the logs.
+		stop, err = nil, o.config.Directory.ClearStop()
+	}
 	if err == nil && stop != nil && stop.Kind != datadir.StopForGap {
 		err = o.config.Auditor.CheckRepaired(ctx, stop)
 	}
