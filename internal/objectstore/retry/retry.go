@@ -62,7 +62,7 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
 		}
 		attemptTimeout := urgent.beginAttempt(timeout)
-		attemptContext, cancel := s.limitAttempt(ctx, attemptTimeout, attemptCount == 1)
+		attemptContext, cancel := s.limitSharedAttempt(ctx, attemptTimeout, attemptCount == 1)
 		if attemptTimeout < timeout {
 			attemptContext = context.WithValue(attemptContext, shortenedAttemptKey{}, true)
 		}
