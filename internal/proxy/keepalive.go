@@ -13,6 +13,9 @@ var errUnexpectedResponse = status.Error(codes.Internal, "tailrace: a member sen
 
 // serveKeepAlive answers each request once and in order, as a member does. A renewal is
 // safe to repeat, so a new member gets all those that the previous one has not answered.
+//
+// It stops reading only while the member does. The member merges repeats, bounds the unanswered
+// requests, and delays expiry for those that it has not read, but it cannot see a queue in the proxy.
 func (p *proxy) serveKeepAlive(call forwardedCall, stream grpc.ServerStream) error {
 	origin := startDownstream[pb.LeaseKeepAliveRequest](call.ctx, stream)
 	var pending []*pb.LeaseKeepAliveRequest
@@ -24,7 +27,8 @@ func (p *proxy) serveKeepAlive(call forwardedCall, stream grpc.ServerStream) err
 		}
 		for origin.requests != nil || len(pending) > 0 {
 			select {
-			case request, isOpen := <-origin.getRequests(len(pending)):
+			case <-member.dequeued:
+			case request, isOpen := <-origin.getRequests(member.countQueued()):
 				if isOpen {
 					if pending = append(pending, request); len(pending) == 1 {
 						waitingSince = time.Now()

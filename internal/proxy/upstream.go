@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// maxPendingRequests limits the unanswered requests of one stream. Flow control holds back the rest.
+	// maxPendingRequests limits the requests of one stream that wait in the proxy. Flow control holds back the rest.
 	maxPendingRequests = 1024
 	// A caller gets the error once maxResumeCount streams in a row have each failed within stableStreamAge.
 	maxResumeCount  = 20
@@ -40,6 +40,15 @@ type upstream[Request, Response any] struct {
 	mutex    sync.Mutex
 	requests []*Request
 	wakeup   chan struct{}
+	// dequeued is notified when the sender has taken requests.
+	dequeued chan struct{}
+}
+
+// countQueued returns the number of requests that wait because the member does not read.
+func (u *upstream[Request, Response]) countQueued() int {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return len(u.requests)
 }
 
 func (u *upstream[Request, Response]) sendRequest(request *Request) {
@@ -60,6 +69,7 @@ func (u *upstream[Request, Response]) runSender(ctx context.Context, stream grpc
 		requests := u.requests
 		u.requests = nil
 		u.mutex.Unlock()
+		wakeup.Notify(u.dequeued)
 		for _, request := range requests {
 			if stream.SendMsg(request) != nil {
 				return // RecvMsg returns the cause.
@@ -132,7 +142,7 @@ func runUpstream[Request, Response any](p *proxy, call forwardedCall, methodName
 	if err != nil {
 		return err
 	}
-	u := &upstream[Request, Response]{stream: stream, responses: make(chan *Response), wakeup: make(chan struct{}, 1)}
+	u := &upstream[Request, Response]{stream: stream, responses: make(chan *Response), wakeup: make(chan struct{}, 1), dequeued: make(chan struct{}, 1)}
 	go u.runSender(ctx, stream)
 	go u.runReceiver(ctx, stream)
 	return serve(u)
