@@ -1,25 +1,25 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"reflect"
-	"time"
+	"strings"
 
+	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/emptypb"
 )
-
-// cleanupTimeout limits the removal of a key after a failed acquisition.
-const cleanupTimeout = 5 * time.Second
 
 // candidate is one session's key under one name, in the Election service. A release compares the
 // key's create revision, and an acquisition first settles an unfinished release. A release that
@@ -33,29 +33,29 @@ type candidate struct {
 	createRevision int64
 	isOwner        bool
 	header         *pb.ResponseHeader
-	// repeatCreation, unless nil, repeats under its request ID a write that may still create the key.
-	repeatCreation func(context.Context) error
+	// unsettledIDs are the request IDs of writes that may still create the key.
+	unsettledIDs []string
 }
 
+func (c *candidate) formatKey() string { return fmt.Sprintf("%s/%x", c.name, c.session.Lease()) }
+
 // acquire runs attempt, which sets createRevision and header once key is the owner.
-func (c *candidate) acquire(ctx context.Context, attempt func() error) error {
-	if c.key != "" && !c.isOwner {
+func (c *candidate) acquire(ctx context.Context, attempt func() error) (err error) {
+	defer func() {
+		if err != nil && c.key != "" && !c.isOwner {
+			c.startCleanup().waitForEnd(ctx)
+		}
+	}()
+	if c.adoptCleanup(); c.key != "" && !c.isOwner {
 		if err := c.release(ctx); err != nil {
 			return err
 		}
 	}
-	c.key = fmt.Sprintf("%s/%x", c.name, c.session.Lease())
-	err := attempt()
-	switch {
-	case err == nil:
+	c.key = c.formatKey()
+	if err = attempt(); err == nil {
 		c.isOwner = true
-	case errors.Is(err, concurrency.ErrLocked):
-		c.forgetKey()
-	case !c.isOwner:
-		// The member cannot withdraw a key whose response was lost.
-		cleanupCtx, cancel := context.WithTimeout(c.session.Client().Ctx(), cleanupTimeout)
-		defer cancel()
-		_ = c.release(cleanupCtx) // The next call repeats it.
+	} else if errors.Is(err, concurrency.ErrLocked) {
+		c.dropOwnership()
 	}
 	return err
 }
@@ -66,8 +66,18 @@ func (c *candidate) campaign(ctx context.Context, value string) error {
 			return c.campaignThroughKV(ctx, value)
 		}
 		request := appendBytesField(appendIntegerField(appendBytesField(nil, 1, []byte(c.name)), 2, int64(c.session.Lease())), 3, []byte(value))
-		header, fields, err := c.invokeService(ctx, campaignMethod, request)
+		// Under the caller's request ID, a write that attempts does not list would create the key.
+		outgoing, _ := metadata.FromOutgoingContext(ctx)
+		delete(outgoing, RequestIDKey)
+		var attempts attemptRecorder
+		header, fields, err := c.invokeService(metadata.NewOutgoingContext(ctx, outgoing), campaignMethod, request, grpc.PerRPCCredentials(&attempts))
+		if isRequestIDRefusal(err) { // This host's clock is wrong, so the member chooses the ID.
+			header, fields, err = c.invokeService(ctx, campaignMethod, request)
+		}
 		if err != nil {
+			if isUnsettled(ctx, err) {
+				c.unsettledIDs = append(c.unsettledIDs, attempts.getIDs()...)
+			}
 			return err
 		}
 		leader, _ := protowire.ConsumeBytes(findField(fields, 2))
@@ -80,26 +90,66 @@ func (c *candidate) campaign(ctx context.Context, value string) error {
 	})
 }
 
+// commitCreation commits a transaction that may create the key.
+func (c *candidate) commitCreation(ctx context.Context, build func(clientv3.Txn) clientv3.Txn) (*clientv3.TxnResponse, error) {
+	requestID := uuid.Must(uuid.NewV7()).String()
+	response, err := build(c.session.Client().Txn(WithRequestID(ctx, requestID))).Commit()
+	if isRequestIDRefusal(err) { // This host's clock is wrong, and an ID without a timestamp needs none.
+		requestID = uuid.NewString()
+		response, err = build(c.session.Client().Txn(WithRequestID(ctx, requestID))).Commit()
+	}
+	if isUnsettled(ctx, err) {
+		c.unsettledIDs = append(c.unsettledIDs, requestID)
+	}
+	return response, err
+}
+
 // hasWrappedKV reports a KV such as that of package namespace, whose keys differ from those that the service would use.
 func (c *candidate) hasWrappedKV() bool {
 	return reflect.TypeOf(c.session.Client().KV) != reflect.TypeOf(clientv3.NewKVFromKVClient(nil, nil))
 }
 
+// campaignThroughKV does not use concurrency.Election, whose creation has no request ID and whose cleanup has no deadline.
 func (c *candidate) campaignThroughKV(ctx context.Context, value string) error {
-	election := concurrency.NewElection(c.session, c.name)
-	if err := election.Campaign(ctx, value); err != nil {
-		return err
-	}
-	// Campaign also returns if the session has ended meanwhile.
-	response, err := c.session.Client().Txn(ctx).If(c.compareCreateRevision(election.Rev())).Commit()
+	client, prefix := c.session.Client(), c.name+"/"
+	response, err := c.commitCreation(ctx, func(txn clientv3.Txn) clientv3.Txn {
+		return txn.Then(clientv3.OpPut(c.key, value, clientv3.WithLease(c.session.Lease())),
+			clientv3.OpGet(c.key, clientv3.WithKeysOnly()), clientv3.OpGet(prefix, append(clientv3.WithFirstCreate(), clientv3.WithKeysOnly())...))
+	})
 	if err != nil {
 		return err
 	}
-	if !response.Succeeded {
-		return concurrency.ErrSessionExpired
+	revision := response.Responses[1].GetResponseRange().Kvs[0].CreateRevision
+	for isOwner := response.Responses[2].GetResponseRange().Kvs[0].CreateRevision == revision; !isOwner; {
+		getPredecessor := clientv3.OpGet(prefix, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(revision-1), clientv3.WithKeysOnly())...)
+		if response, err = client.Txn(ctx).If(c.compareCreateRevision(revision)).Then(getPredecessor).Commit(); err != nil {
+			return err
+		} else if !response.Succeeded {
+			return concurrency.ErrSessionExpired
+		}
+		predecessors := response.Responses[0].GetResponseRange().Kvs
+		if isOwner = len(predecessors) == 0; !isOwner {
+			if err := waitForDeletion(ctx, client, string(predecessors[0].Key), response.Header.Revision); err != nil {
+				return err
+			}
+		}
 	}
-	c.createRevision, c.header = election.Rev(), response.Header
+	c.createRevision, c.header = revision, response.Header
 	return nil
+}
+
+// waitForDeletion returns nil once key may have been deleted after revision.
+func waitForDeletion(ctx context.Context, watcher clientv3.Watcher, key string, revision int64) error {
+	watchCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for response := range watcher.Watch(watchCtx, key, clientv3.WithRev(revision+1), clientv3.WithFilterPut()) {
+		if len(response.Events) > 0 || response.CompactRevision != 0 {
+			return nil
+		} else if err := response.Err(); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(ctx.Err(), fmt.Errorf("the watch of %q has ended, because its client is closed", key))
 }
 
 func (c *candidate) compareCreateRevision(revision int64) clientv3.Cmp {
@@ -108,11 +158,11 @@ func (c *candidate) compareCreateRevision(revision int64) clientv3.Cmp {
 
 func (c *candidate) release(ctx context.Context) error {
 	c.isOwner = false
-	if c.repeatCreation != nil {
-		if err := c.repeatCreation(ctx); isUnsettled(ctx, err) {
+	for len(c.unsettledIDs) > 0 {
+		if err := c.revokeCreation(ctx, c.unsettledIDs[0]); err != nil {
 			return err
 		}
-		c.repeatCreation = nil
+		c.unsettledIDs, c.createRevision = c.unsettledIDs[1:], 0
 	}
 	if c.createRevision == 0 {
 		response, err := c.session.Client().Get(ctx, c.key, clientv3.WithKeysOnly())
@@ -133,6 +183,16 @@ func (c *candidate) release(ctx context.Context) error {
 	return err
 }
 
+// revokeCreation spends requestID on a write without an effect. The write that was sent under it has
+// then either applied or never will, so a later read that finds no key proves that none is created.
+func (c *candidate) revokeCreation(ctx context.Context, requestID string) error {
+	_, err := c.session.Client().Txn(WithRequestID(ctx, requestID)).If(c.compareCreateRevision(-1)).Then(clientv3.OpDelete(c.key)).Commit()
+	if isRequestIDRefusal(err) {
+		return nil
+	}
+	return err
+}
+
 func (c *candidate) deleteKey(ctx context.Context) (*pb.ResponseHeader, error) {
 	if c.hasWrappedKV() {
 		response, err := c.session.Client().Txn(ctx).If(c.compareCreateRevision(c.createRevision)).Then(clientv3.OpDelete(c.key)).Commit()
@@ -143,6 +203,11 @@ func (c *candidate) deleteKey(ctx context.Context) (*pb.ResponseHeader, error) {
 	return header, err
 }
 
+// isRequestIDRefusal reports a request ID that is spent, or too far from the log's date to be accepted.
+func isRequestIDRefusal(err error) bool {
+	return strings.HasPrefix(status.Convert(err).Message(), "tailrace: request ID ")
+}
+
 // isUnsettled reports an error of clientv3 after which an attempt of the write may still apply.
 func isUnsettled(ctx context.Context, err error) bool {
 	code := status.Code(err)
@@ -150,18 +215,27 @@ func isUnsettled(ctx context.Context, err error) bool {
 		code = etcdError.Code()
 	}
 	return err != nil && (ctx.Err() != nil || errors.Is(err, rpctypes.ErrTimeout) || errors.Is(err, rpctypes.ErrTooManyRequests) ||
-		code == codes.Unavailable || code == codes.DeadlineExceeded)
+		code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled || code == codes.Internal)
 }
 
-func (c *candidate) forgetKey() { c.key, c.createRevision, c.isOwner = "", 0, false }
+func (c *candidate) forgetKey() {
+	c.key, c.createRevision, c.isOwner, c.unsettledIDs = "", 0, false, nil
+}
+
+// dropOwnership follows a response that shows the key to be no owner. A write may still create it again.
+func (c *candidate) dropOwnership() {
+	if c.isOwner = false; len(c.unsettledIDs) == 0 {
+		c.forgetKey()
+	}
+}
 
 // invokeService takes and returns encoded fields, because generated types for
 // the service would conflict with those of a program that also embeds etcd.
-func (c *candidate) invokeService(ctx context.Context, method string, requestFields []byte) (header *pb.ResponseHeader, otherFields []byte, err error) {
+func (c *candidate) invokeService(ctx context.Context, method string, requestFields []byte, options ...grpc.CallOption) (header *pb.ResponseHeader, otherFields []byte, err error) {
 	// Like every response of etcd, CompactionResponse has the header as field 1. It has no other.
 	request, response := new(emptypb.Empty), new(pb.CompactionResponse)
 	request.ProtoReflect().SetUnknown(requestFields)
-	err = c.session.Client().ActiveConnection().Invoke(ctx, method, request, response, grpc.WaitForReady(true))
+	err = c.session.Client().ActiveConnection().Invoke(ctx, method, request, response, append(options, grpc.WaitForReady(true))...)
 	if status.Convert(err).Message() == concurrency.ErrSessionExpired.Error() {
 		return nil, nil, concurrency.ErrSessionExpired
 	} else if err != nil {

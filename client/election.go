@@ -41,14 +41,16 @@ func (e *Election) Proclaim(ctx context.Context, value string) error {
 	if err == nil {
 		c.header = leadership.Header()
 	} else if errors.Is(err, concurrency.ErrElectionNotLeader) {
-		c.forgetKey()
+		if c.dropOwnership(); c.key != "" {
+			c.startCleanup()
+		}
 	}
 	return err
 }
 
 // Resign ends the session's leadership, if it has any. It may be repeated after an error.
 func (e *Election) Resign(ctx context.Context) error {
-	if e.candidate.key == "" {
+	if e.candidate.adoptCleanup(); e.candidate.key == "" {
 		return nil
 	}
 	return e.candidate.release(ctx)

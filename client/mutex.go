@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 
-	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -22,28 +21,21 @@ func NewMutex(session *concurrency.Session, name string) *Mutex {
 	return &Mutex{candidate{session: session, name: name}}
 }
 
-// Lock waits until the session owns the mutex. After an error it spends up to 5 s on the
-// removal of its key. If that fails too, the next Lock or Unlock removes the key.
+// Lock waits until the session owns the mutex, or until ctx ends. After an error, the removal of its key goes on in the
+// background until it succeeds or the client is closed. The next Lock, TryLock or Unlock with this session and name completes it first.
 func (m *Mutex) Lock(ctx context.Context) error { return m.candidate.campaign(ctx, "") }
 
 // TryLock returns concurrency.ErrLocked if another session owns the mutex.
 func (m *Mutex) TryLock(ctx context.Context) error {
 	c := &m.candidate
 	return c.acquire(ctx, func() error {
-		client := c.session.Client()
 		// The put also keeps the withdrawal of an earlier, failed Lock from deleting the key.
 		put := clientv3.OpPut(c.key, "", clientv3.WithLease(c.session.Lease()))
 		isFree := clientv3.Compare(clientv3.CreateRevision(c.name+"/"), "=", 0).WithPrefix()
-		requestID, countOwnKey := uuid.Must(uuid.NewV7()).String(), clientv3.OpGet(c.key, clientv3.WithCountOnly())
-		var response *clientv3.TxnResponse
-		create := func(ctx context.Context) (err error) {
-			response, err = client.Txn(WithRequestID(ctx, requestID)).If(isFree).Then(put).Else(countOwnKey).Commit()
-			return err
-		}
-		if err := create(ctx); err != nil {
-			if isUnsettled(ctx, err) && !c.isOwner {
-				c.repeatCreation = create
-			}
+		response, err := c.commitCreation(ctx, func(txn clientv3.Txn) clientv3.Txn {
+			return txn.If(isFree).Then(put).Else(clientv3.OpGet(c.key, clientv3.WithCountOnly()))
+		})
+		if err != nil {
 			return err
 		}
 		if response.Succeeded {
@@ -81,7 +73,7 @@ func (m *Mutex) renewOwnership(ctx context.Context, put clientv3.Op) error {
 
 // Unlock deletes the key, and may be repeated after an error. It returns concurrency.ErrLockReleased if there is none.
 func (m *Mutex) Unlock(ctx context.Context) error {
-	if m.candidate.key == "" {
+	if m.candidate.adoptCleanup(); m.candidate.key == "" {
 		return concurrency.ErrLockReleased
 	}
 	return m.candidate.release(ctx)

@@ -140,7 +140,7 @@ func TestMutexSurvivesLostAndLateCalls(t *testing.T) {
 
 	faultyMethod = "Txn"
 	require.Error(t, m.TryLock(ctx))
-	require.NoError(t, sendLateCall())
+	require.ErrorContains(t, sendLateCall(), "request ID was already used")
 	require.Zero(t, countKeys(ctx, t, etcd, "name/"), "a late TryLock creates no key")
 
 	require.NoError(t, m.Lock(ctx))

@@ -1,0 +1,145 @@
+package locks_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/client/v3/namespace"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+)
+
+// callFaults is an interceptor below all others.
+type callFaults struct {
+	// delaysCreation makes the next write that can create a key time out, and passes it to lateCalls.
+	delaysCreation atomic.Bool
+	lateCalls      chan func(context.Context) error
+	// isBlocking makes each call of the KV and Election services wait for the end of its context.
+	isBlocking atomic.Bool
+}
+
+func (f *callFaults) intercept(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if f.isBlocking.Load() && (strings.Contains(method, ".KV/") || strings.Contains(method, ".Election/")) {
+		<-ctx.Done()
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	txn, _ := request.(*pb.TxnRequest)
+	isCreation := strings.HasSuffix(method, "/Campaign") || len(txn.GetSuccess()) > 0 && txn.Success[0].GetRequestPut() != nil
+	if !isCreation || !f.delaysCreation.CompareAndSwap(true, false) {
+		return invoke(ctx, method, request, response, conn, options...)
+	}
+	outgoing, _ := metadata.FromOutgoingContext(ctx)
+	for _, option := range options {
+		if credentials, isCredentials := option.(grpc.PerRPCCredsCallOption); isCredentials {
+			added, err := credentials.Creds.GetRequestMetadata(ctx)
+			if err != nil {
+				return err
+			}
+			outgoing = metadata.Join(outgoing, metadata.New(added))
+		}
+	}
+	f.lateCalls <- func(lateCtx context.Context) error {
+		return invoke(metadata.NewOutgoingContext(lateCtx, outgoing), method, request, new(pb.CompactionResponse), conn)
+	}
+	return rpctypes.ErrGRPCTimeout
+}
+
+// runWithEachKV passes run a client with a plain KV, and then one with a wrapped KV.
+func runWithEachKV(t *testing.T, run func(ctx context.Context, t *testing.T, etcd *clientv3.Client, faults *callFaults)) {
+	ctx := startTest(t)
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	for _, kind := range []string{"plain", "wrapped"} {
+		t.Run(kind, func(t *testing.T) {
+			faults := &callFaults{lateCalls: make(chan func(context.Context) error, 1)}
+			etcd := testcluster.NewClient(t, clientv3.Config{Endpoints: c.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(faults.intercept)}})
+			if kind == "wrapped" {
+				etcd.KV, etcd.Watcher = namespace.NewKV(etcd.KV, "app/"), namespace.NewWatcher(etcd.Watcher, "app/")
+			}
+			run(ctx, t, etcd, faults)
+		})
+	}
+}
+
+func TestLateCreationOfFailedLockLeavesNoOwner(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, faults *callFaults) {
+		for _, isOwner := range []bool{false, true} {
+			for methodName, acquire := range map[string]func(*client.Mutex, context.Context) error{"Lock": (*client.Mutex).Lock, "TryLock": (*client.Mutex).TryLock} {
+				m := client.NewMutex(newSession(t, etcd), "name")
+				if isOwner {
+					require.NoError(t, m.Lock(ctx))
+				}
+				faults.delaysCreation.Store(true)
+				require.Error(t, acquire(m, ctx))
+				if err := m.Unlock(ctx); !errors.Is(err, concurrency.ErrLockReleased) {
+					require.NoError(t, err)
+				}
+				lateErr := (<-faults.lateCalls)(ctx)
+				require.Zero(t, countKeys(ctx, t, etcd, "name/"), "%s with isOwner %t: the late write returned %v", methodName, isOwner, lateErr)
+			}
+		}
+	})
+}
+
+func TestFailedLockReturnsWithItsContextAndRemovesItsKeyLater(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, faults *callFaults) {
+		owner := client.NewMutex(newSession(t, etcd), "name")
+		require.NoError(t, owner.Lock(ctx))
+		session := newSession(t, etcd)
+		failLock := func() {
+			waitCtx, cancel := context.WithCancel(ctx)
+			result := make(chan error)
+			go func() { result <- client.NewMutex(session, "name").Lock(waitCtx) }()
+			testassert.WaitUntil(t, "the waiter has a key", func() bool { return countKeys(ctx, t, etcd, "name/") == 2 })
+			faults.isBlocking.Store(true)
+			cancel()
+			require.ErrorIs(t, <-result, context.Canceled)
+			faults.isBlocking.Store(false)
+		}
+		failLock()
+		testassert.WaitUntil(t, "the waiter's key is deleted", func() bool { return countKeys(ctx, t, etcd, "name/") == 1 })
+
+		failLock()
+		require.NoError(t, owner.Unlock(ctx))
+		next := client.NewMutex(session, "name")
+		require.NoError(t, next.Lock(ctx))
+		require.ErrorIs(t, client.NewMutex(session, "name").Unlock(ctx), concurrency.ErrLockReleased, "no cleanup outlasts the next acquisition")
+		require.True(t, checkOwnership(ctx, t, etcd, next))
+		require.NoError(t, next.Unlock(ctx))
+	})
+}
+
+func TestWaitersOfMutexTakeTurnsAndNoticeTheirSessionsEnd(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, _ *callFaults) {
+		sessions := []*concurrency.Session{newSession(t, etcd), newSession(t, etcd), newSession(t, etcd)}
+		var mutexes []*client.Mutex
+		var results []chan error
+		for index, session := range sessions {
+			m, result := client.NewMutex(session, "name"), make(chan error, 1)
+			mutexes, results = append(mutexes, m), append(results, result)
+			go func() { result <- m.Lock(ctx) }()
+			testassert.WaitUntil(t, "the call has a key", func() bool { return countKeys(ctx, t, etcd, "name/") == int64(index+1) })
+		}
+		require.NoError(t, <-results[0])
+		require.NoError(t, sessions[1].Close())
+		require.True(t, checkOwnership(ctx, t, etcd, mutexes[0]))
+		require.Empty(t, results[2])
+		require.NoError(t, mutexes[0].Unlock(ctx))
+		require.ErrorIs(t, <-results[1], concurrency.ErrSessionExpired)
+		require.NoError(t, <-results[2])
+		require.True(t, checkOwnership(ctx, t, etcd, mutexes[2]))
+		require.NoError(t, mutexes[2].Unlock(ctx))
+	})
+}
