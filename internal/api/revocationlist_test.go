@@ -1,15 +1,18 @@
 package api
 
 import (
+	"bufio"
 	"crypto"
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"log/slog"
 	"math/big"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,4 +75,51 @@ func TestTruncationBetweenListsOfOneIssuerAdmitsNoRevokedCertificate(t *testing.
 	require.Error(t, connectWithLists(first))
 	require.Error(t, connectWithLists(newRevocationList(t, authority, authority.Issue(t, "third"))))
 	require.NoError(t, connectWithLists(first, first))
+}
+
+func TestOpenConnectionsEndWithTheirCertificate(t *testing.T) {
+	listPath, bundlePath, oldAuthority := filepath.Join(t.TempDir(), "crl"), filepath.Join(t.TempDir(), "bundle"), testcert.NewAuthority(t)
+	replaceFile := func(path string, contents ...[]byte) {
+		require.NoError(t, os.WriteFile(path+".new", slices.Concat(contents...), 0o600))
+		require.NoError(t, os.Rename(path+".new", path))
+	}
+	readCertificate := func(c *testcert.Certificate) []byte { return testassert.RequireOK(os.ReadFile(c.CertificateFile))(t) }
+	f, authority := openTLSFixture(t, func(c *Config, authority *testcert.Certificate) {
+		c.TrustedCAFile, c.ClientCRLFile = bundlePath, listPath
+		replaceFile(bundlePath, readCertificate(authority), readCertificate(oldAuthority))
+		replaceFile(listPath, newRevocationList(t, authority, authority.Issue(t, "other")))
+	})
+	f.tlsConfig = authority.NewClientConfig(authority.Issue(t, "fixture"))
+	require.NoError(t, f.startServer())
+	// openWatches returns a watch over HTTP/1.1 and one over HTTP/2.
+	openWatches := func(identity *testcert.Certificate) (watches []*bufio.Reader) {
+		for _, usesHTTP2 := range []bool{false, true} {
+			client := &http.Client{Transport: &http.Transport{TLSClientConfig: authority.NewClientConfig(identity), ForceAttemptHTTP2: usesHTTP2}, Timeout: time.Minute}
+			response, err := client.Post(f.url+"/v3/watch", "application/json", strings.NewReader(`{"create_request": {"key": "YQ=="}}`)) //nolint:bodyclose // The cleanup closes it.
+			require.NoError(t, err)
+			t.Cleanup(func() { response.Body.Close() })
+			watch := bufio.NewReader(response.Body)
+			require.Contains(t, testassert.RequireOK(watch.ReadString('\n'))(t), "created")
+			watches = append(watches, watch)
+		}
+		return watches
+	}
+	requireClosed := func(watches []*bufio.Reader) {
+		for _, watch := range watches {
+			_, err := watch.ReadString('\n')
+			require.Error(t, err)
+			require.False(t, os.IsTimeout(err), err)
+		}
+	}
+	revoked := authority.Issue(t, "revoked")
+	ofRevoked, ofOldAuthority, ofValid := openWatches(revoked), openWatches(oldAuthority.Issue(t, "old")), openWatches(authority.Issue(t, "valid"))
+
+	replaceFile(listPath, newRevocationList(t, authority, revoked))
+	requireClosed(ofRevoked)
+	replaceFile(bundlePath, readCertificate(authority))
+	requireClosed(ofOldAuthority)
+	f.callHTTP(http.MethodPost, "/v3/kv/put", `{"key": "YQ=="}`)
+	for _, watch := range ofValid {
+		require.Contains(t, testassert.RequireOK(watch.ReadString('\n'))(t), "events")
+	}
 }

@@ -109,11 +109,15 @@ func (r *Router) startAccepting(listener net.Listener, certificates *Certificate
 		// Without a gRPC listener, health checks need HTTP/1.1.
 		config = certificates.newListenerConfig(func() bool { return r.grpcQueue.Load().isOpen() })
 	}
+	certified := &certifiedClients{certificates: certificates}
+	if certificates != nil && certificates.options.TrustedCAFile != "" {
+		r.tasks.Go(func() { certified.runRechecks(r.ctx) })
+	}
 	r.tasks.Go(func() {
 		<-r.ctx.Done()
 		listener.Close()
 	})
-	r.tasks.Go(func() { r.acceptConnections(listener, config) })
+	r.tasks.Go(func() { r.acceptConnections(listener, config, certified) })
 }
 
 // Close closes the ports. Connections that were routed stay open.
@@ -123,7 +127,7 @@ func (r *Router) Close() {
 	r.tasks.Wait()
 }
 
-func (r *Router) acceptConnections(listener net.Listener, config *tls.Config) {
+func (r *Router) acceptConnections(listener net.Listener, config *tls.Config, certified *certifiedClients) {
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -143,7 +147,7 @@ func (r *Router) acceptConnections(listener net.Listener, config *tls.Config) {
 			continue
 		}
 		r.tasks.Go(func() {
-			if !r.routeConnection(conn.(netpoll.Conn), client, config) {
+			if !r.routeConnection(conn.(netpoll.Conn), client, config, certified) {
 				conn.Close()
 				client.Close()
 			}
@@ -151,7 +155,7 @@ func (r *Router) acceptConnections(listener net.Listener, config *tls.Config) {
 	}
 }
 
-func (r *Router) routeConnection(raw netpoll.Conn, client *budget.Client, config *tls.Config) (isRouted bool) {
+func (r *Router) routeConnection(raw netpoll.Conn, client *budget.Client, config *tls.Config, certified *certifiedClients) (isRouted bool) {
 	defer context.AfterFunc(r.ctx, func() { raw.Close() })()
 	conn, isGRPC, err := classifyConnection(budget.WithClient(r.ctx, client), raw, config)
 	if err != nil {
@@ -168,6 +172,7 @@ func (r *Router) routeConnection(raw netpoll.Conn, client *budget.Client, config
 	if !target.isOpen() || !admit() {
 		return false
 	}
+	certified.addClient(client, conn)
 	r.routed.Store(conn, client)
 	if isRouted = target.offer(r.ctx, conn); !isRouted {
 		r.routed.Delete(conn)

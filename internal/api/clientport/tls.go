@@ -49,6 +49,9 @@ type parsedFiles struct {
 	// These differ in the protocol that they select for a client that offers both.
 	preferringHTTP1, preferringHTTP2 *tls.Config
 	serverExpiry, trustedCAExpiry    time.Time
+	revoked                          revokedSerials
+	// trustedKeys has the encoded public key of each trusted CA.
+	trustedKeys map[string]bool
 }
 
 // LoadCertificates fails if the files are not valid now.
@@ -124,16 +127,29 @@ func (c *Certificates) parseFiles(files tlsfiles.Files) (*parsedFiles, error) {
 		// Unlike VerifyPeerCertificate, this also runs for a resumed session.
 		config.VerifyConnection = func(state tls.ConnectionState) error { return o.checkClient(state.VerifiedChains[0], revoked) }
 	}
-	parsed := &parsedFiles{config, config.Clone(), findFirstExpiry(files.Certificate.Content), findFirstExpiry(files.TrustedCAs.Content)}
+	authorities := parseCertificates(files.TrustedCAs.Content)
+	parsed := &parsedFiles{config, config.Clone(), findFirstExpiry(parseCertificates(files.Certificate.Content)), findFirstExpiry(authorities), revoked, map[string]bool{}}
+	for _, authority := range authorities {
+		parsed.trustedKeys[string(authority.RawSubjectPublicKeyInfo)] = true
+	}
 	parsed.preferringHTTP2.NextProtos = []string{protocolHTTP2, protocolHTTP1}
 	c.revoked = revoked
 	return parsed, nil
 }
 
-// findFirstExpiry skips what is no certificate, as the pool of CAs does.
-func findFirstExpiry(content []byte) (first time.Time) {
+// parseCertificates skips what is no certificate, as the pool of CAs does.
+func parseCertificates(content []byte) (certificates []*x509.Certificate) {
 	for _, block := range tlsfiles.DecodePEM(content) {
-		if certificate, err := x509.ParseCertificate(block); err == nil && (first.IsZero() || certificate.NotAfter.Before(first)) {
+		if certificate, err := x509.ParseCertificate(block); err == nil {
+			certificates = append(certificates, certificate)
+		}
+	}
+	return certificates
+}
+
+func findFirstExpiry(certificates []*x509.Certificate) (first time.Time) {
+	for _, certificate := range certificates {
+		if first.IsZero() || certificate.NotAfter.Before(first) {
 			first = certificate.NotAfter
 		}
 	}
