@@ -86,26 +86,23 @@ func (i importer) importRunningEtcd(ctx context.Context) error {
 		return err
 	}
 	return useSnapshot(ctx, path, etcdsnapshot.Options{}, func(ctx context.Context, snapshot state.Contents) error {
-		revision := snapshot.GetSummary().Revision
-		checkRevision := func() error {
-			if *i.ignoresLaterWrites {
-				return nil
-			}
-			return etcd.CheckUnchanged(ctx, snapshot.GetSummary())
-		}
-		if err := checkRevision(); err != nil {
-			return err
-		}
+		summary := snapshot.GetSummary()
 		i.options.Verify = func(ctx context.Context, loaded state.Contents) error {
-			if err := etcd.CompareKeys(ctx, loaded, revision); err != nil {
+			if err := etcd.CompareKeys(ctx, loaded, summary.Revision); err != nil || *i.ignoresLaterWrites {
 				return err
 			}
-			if !*i.ignoresLaterWrites {
-				if err := etcd.CheckUnreportedAuth(ctx, snapshot.GetSummary().Auth, i.options.Directory); err != nil {
+			return i.options.CheckSource(ctx) // A failure here still leaves the prefix empty.
+		}
+		if !*i.ignoresLaterWrites {
+			if err := etcd.CheckUnchanged(ctx, summary); err != nil {
+				return err
+			}
+			i.options.CheckSource = func(ctx context.Context) error {
+				if err := etcd.CheckUnreportedAuth(ctx, summary.Auth, i.options.Directory); err != nil {
 					return fmt.Errorf("confirm that etcd has not changed: %w", err)
 				}
+				return etcd.CheckUnchanged(ctx, summary)
 			}
-			return checkRevision()
 		}
 		return i.loadContents(ctx, snapshot)
 	})

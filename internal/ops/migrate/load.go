@@ -46,6 +46,8 @@ type Options struct {
 	StartRevision int64
 	// Verify, if set, checks the loaded contents before anything is uploaded.
 	Verify func(ctx context.Context, loaded state.Contents) error
+	// CheckSource, if set, fails once the source has changed. Load calls it before and after the activation.
+	CheckSource func(ctx context.Context) error
 
 	// minLogTime, in Unix milliseconds, is a time that the store reaches before the activation.
 	minLogTime int64
@@ -95,7 +97,19 @@ func Load(ctx context.Context, options Options, source state.Contents) (revision
 	}); err != nil {
 		return 0, err
 	}
-	return revision, store.activatePrefix(ctx, options)
+	if options.CheckSource == nil {
+		return revision, store.activatePrefix(ctx, options)
+	}
+	if err := options.CheckSource(ctx); err != nil {
+		return 0, err
+	}
+	if err := store.activatePrefix(ctx, options); err != nil {
+		return 0, err
+	}
+	if err := options.CheckSource(ctx); err != nil {
+		return 0, fmt.Errorf("the cluster is active, but may lack a change of its source, so do not use it: %w", err)
+	}
+	return revision, nil
 }
 
 // createState builds a local state with source at revision, and verifies it.
