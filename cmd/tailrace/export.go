@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/backup"
@@ -33,6 +34,7 @@ func newExportCommand() *cobra.Command {
 	workDirectory := addWorkDirectoryFlag(command)
 	ignoresLaterWrites := flags.Bool("ignore-later-writes", false, "accept that the cluster has writes after the copy, which etcd will lack")
 
+	commandline.RefuseVariables(command.Flags(), "ignore-later-writes")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, startTime := command.Context(), time.Now()
 		source, err := sourceFlags.connectEtcd(ctx)

@@ -22,8 +22,10 @@ func newRootCommand() *cobra.Command {
 		newTopCommand(), newLocksCommand(), newWatchersCommand(), newRotateKeysCommand(), newLogStoresCommand(), newSettingsCommand(), newCheckStoreCommand(), newExportCommand(),
 		newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
+	move := newMoveCommand()
+	commandline.RefuseVariables(move.Flags(), "yes", "log-store")
 	root.AddCommand(limitStoreRetries(
-		newStatusCommand(), newVerifyCommand(), newLogCommand(), newHistoryCommand(), newRevertCommand(), newRestoreCommand(), newImportCommand(), newMoveCommand(),
+		newStatusCommand(), newVerifyCommand(), newLogCommand(), newHistoryCommand(), newRevertCommand(), newRestoreCommand(), newImportCommand(), move,
 	)...)
 	return root
 }

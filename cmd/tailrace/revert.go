@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/ops/revert"
 )
 
@@ -65,6 +66,7 @@ func newRevertCommand() *cobra.Command {
 	flags.Var(&undone, "undo", "undo only this revision, or these `revisions` as FIRST-LAST, and leave other changes alone")
 	flags.Int64Var(&options.PreviewRevision, "preview-revision", 0, "`revision` of an earlier preview; keys that changed after it are left as they are (default: the current one)")
 	flags.BoolVar(&options.IncludesLeased, "include-leased", false, "also revert keys that had or have a lease, which can break a lock; a key whose lease has ended returns without one")
+	commandline.RefuseVariables(flags, "prefix", "at", "revision", "yes")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		ctx := command.Context()
 		if point.isSet() == (undone.first != 0) {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -26,6 +27,7 @@ func newSettingsCommand() *cobra.Command {
 	connection := addClientFlags(subcommand.Flags(), []string{"127.0.0.1:2379"}, "client `URLs` of members")
 	connection.requiresCurrentMember = true
 	flags := addSettingsFlags(subcommand.Flags(), false)
+	commandline.RefuseVariables(subcommand.Flags(), listSettingsFlags()...)
 	output := addOutputFlag(subcommand.Flags())
 	subcommand.RunE = func(subcommand *cobra.Command, _ []string) error {
 		update, err := flags.buildUpdate()

@@ -58,6 +58,11 @@ func addSettingsFlags(flags *pflag.FlagSet, showsDefaults bool) *settingsFlags {
 	return f
 }
 
+func listSettingsFlags() (names []string) {
+	addSettingsFlags(pflag.NewFlagSet("", pflag.ContinueOnError), false).flags.VisitAll(func(flag *pflag.Flag) { names = append(names, flag.Name) })
+	return names
+}
+
 // buildUpdate returns the settings whose flags were given.
 func (f *settingsFlags) buildUpdate() (*adminpb.Settings, error) {
 	values, update := adminpb.NewSettings(f.values), &adminpb.Settings{UserRates: f.userRates.limits, PrefixQuotas: f.prefixQuotas.limits}

@@ -16,6 +16,7 @@ import (
 const (
 	variablePrefix     = "TAILRACE_"
 	fallbackAnnotation = "fallback-variable"
+	refusalAnnotation  = "refuses-variable"
 	// maxTypoCount is the edit distance up to which a variable counts as a misspelling.
 	maxTypoCount = 2
 )
@@ -35,12 +36,22 @@ func AcceptEtcdctlVariables(flags *pflag.FlagSet, flagNames ...string) {
 	}
 }
 
+// RefuseVariables makes the variable of each of flagNames an error, unless the flag is given. It is for a flag that selects what its
+// command changes or consents to it, and whose name another command uses too: a variable may have been exported for that one.
+func RefuseVariables(flags *pflag.FlagSet, flagNames ...string) {
+	for _, name := range flagNames {
+		cobra.CheckErr(flags.SetAnnotation(name, refusalAnnotation, []string{"true"}))
+	}
+}
+
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := FormatVariableName(flag.Name)
 		if value := os.Getenv(variable); value != "" && !flag.Changed {
-			if err := flags.Set(flag.Name, value); err != nil {
+			if flag.Annotations[refusalAnnotation] != nil {
+				errs = append(errs, fmt.Errorf("%s may be meant for another command, so this one takes --%s only as a flag: unset the variable, or give the flag", variable, flag.Name))
+			} else if err := flags.Set(flag.Name, value); err != nil {
 				errs = append(errs, fmt.Errorf("%s: %w", variable, err))
 			}
 		}
