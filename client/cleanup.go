@@ -31,7 +31,10 @@ func (c *candidate) startCleanup() *cleanup {
 		defer close(started.done)
 		defer cleanups.CompareAndDelete(key, started)
 		defer cancel()
-		for attempt := 1; !started.tryRelease(ctx) && waitForBackoff(ctx, attempt) == nil; attempt++ {
+		for attempt := 1; !started.tryRelease(ctx); attempt++ {
+			if waitForBackoff(ctx, attempt) != nil {
+				return
+			}
 		}
 	}()
 	return started

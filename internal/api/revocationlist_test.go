@@ -95,7 +95,7 @@ func TestOpenConnectionsEndWithTheirCertificate(t *testing.T) {
 	openWatches := func(identity *testcert.Certificate) (watches []*bufio.Reader) {
 		for _, usesHTTP2 := range []bool{false, true} {
 			client := &http.Client{Transport: &http.Transport{TLSClientConfig: authority.NewClientConfig(identity), ForceAttemptHTTP2: usesHTTP2}, Timeout: time.Minute}
-			response, err := client.Post(f.url+"/v3/watch", "application/json", strings.NewReader(`{"create_request": {"key": "YQ=="}}`)) //nolint:bodyclose // The cleanup closes it.
+			response, err := client.Post(f.url+"/v3/watch", "application/json", strings.NewReader(`{"create_request": {"key": "YQ=="}}`))
 			require.NoError(t, err)
 			t.Cleanup(func() { response.Body.Close() })
 			watch := bufio.NewReader(response.Body)
