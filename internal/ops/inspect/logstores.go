@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/nilvane/tailrace/internal/base/commandline"
@@ -25,7 +26,7 @@ type LogStoreStatus struct {
 	Boundary     uint64   `json:"boundary"`
 	// IsBoundaryRecent is set until boundarySettlingTime after the log has reached Boundary.
 	IsBoundaryRecent bool `json:"boundary_recent,omitzero"`
-	// IsComplete is set if ActiveURLs are the expected ones.
+	// IsComplete is set if ActiveURLs are the expected ones, and no change of them is pending.
 	IsComplete bool `json:"complete"`
 	// Loss is empty unless the end of the log is in none of the log stores.
 	Loss string `json:"loss,omitempty"`
@@ -90,6 +91,8 @@ func (s Status) writeLogStores(output io.Writer) {
 	switch {
 	case l.Loss != "":
 		fmt.Fprintf(output, "\nLog stores\tLOST: %s", commandline.EscapeText(l.Loss))
+	case !l.IsComplete && slices.Equal(l.ActiveURLs, l.ExpectedURLs):
+		fmt.Fprintf(output, "\nLog stores\tCHANGING: new entries go to %s, but members have yet to confirm the last `tailrace log-stores`", formatURLs(l.ActiveURLs))
 	case !l.IsComplete:
 		fmt.Fprintf(output, "\nLog stores\tDEGRADED: new entries go to %s, expected %s", formatURLs(l.ActiveURLs), formatURLs(l.ExpectedURLs))
 	case len(l.ActiveURLs) == 1:

@@ -38,7 +38,13 @@ type unansweredRequests struct {
 	since time.Duration
 }
 
-func (r unansweredRequests) isOverdue(now, timeout time.Duration, minCount int) bool {
+func (r *unansweredRequests) addRequest(sentAt time.Duration) {
+	if r.count++; r.count == 1 {
+		r.since = sentAt
+	}
+}
+
+func (r *unansweredRequests) isOverdue(now, timeout time.Duration, minCount int) bool {
 	return r.count >= minCount && now-r.since > timeout
 }
 
@@ -51,6 +57,7 @@ type bucket struct {
 
 	marker         markerChecks
 	checks, writes unansweredRequests
+	tests          bucketTests
 	// failedAt is when the monitor last found the bucket failed, or did not watch it.
 	failedAt time.Duration
 }
@@ -61,7 +68,7 @@ func (s *Store) getBucket(url string) *bucket {
 	if index := slices.IndexFunc(s.buckets, func(b *bucket) bool { return b.url == url }); index >= 0 {
 		return s.buckets[index]
 	}
-	b := &bucket{store: s, url: url, marker: newMarkerChecks(s.tasks), failedAt: s.tasks.Now()}
+	b := &bucket{store: s, url: url, marker: newMarkerChecks(s.tasks), tests: newBucketTests(), failedAt: s.tasks.Now()}
 	s.buckets = append(s.buckets, b)
 	return b
 }
@@ -71,9 +78,7 @@ func (b *bucket) sendRequest(ctx context.Context, counter *unansweredRequests, s
 	s := b.store
 	if counter != nil {
 		s.mutex.Lock()
-		if counter.count++; counter.count == 1 {
-			counter.since = s.tasks.Now()
-		}
+		counter.addRequest(s.tasks.Now())
 		s.mutex.Unlock()
 	}
 	if b.client.Load() == nil {
@@ -84,8 +89,8 @@ func (b *bucket) sendRequest(ctx context.Context, counter *unansweredRequests, s
 		b.client.Store(&client)
 	}
 	err := send(ctx, *b.client.Load())
-	// A conflict is the result of a race, which only a working bucket has.
-	if counter != nil && (isAnswer(err) || errors.Is(err, objectstore.ErrConflict)) {
+	// A conflict is the result of a race, which only a working bucket has. The tests judge a bucket that refuses a size.
+	if counter != nil && (isAnswer(err) || errors.Is(err, objectstore.ErrConflict) || errors.Is(err, objectstore.ErrFull) || errors.Is(err, objectstore.ErrTooLarge)) {
 		s.mutex.Lock()
 		counter.count = 0
 		s.mutex.Unlock()
@@ -96,24 +101,18 @@ func (b *bucket) sendRequest(ctx context.Context, counter *unansweredRequests, s
 	return err
 }
 
-// probeWrites shows whether the bucket takes writes. Claims alone would not: a bucket that refuses them soon gets none.
-func (b *bucket) probeWrites(ctx context.Context) error {
-	key := objectstore.FormatSelfTestKey(b.store.processID)
-	err := b.sendRequest(ctx, &b.writes, func(ctx context.Context, store objectstore.Store) error { return store.Put(ctx, key, []byte(key)) })
-	if err == nil {
-		b.store.startRequest(func(ctx context.Context) {
-			// An object that remains is harmless.
-			_ = b.sendRequest(ctx, nil, func(ctx context.Context, store objectstore.Store) error { return store.Delete(ctx, key) })
-		})
-	}
-	return err
-}
-
 // isUnreachable reports whether the bucket has stopped answering this process's checks or writes.
 func (b *bucket) isUnreachable() bool { return b.isOverdue(&b.checks) || b.isOverdue(&b.writes) }
 
 // isOverdue reports whether the bucket has stopped answering the requests of counter.
 func (b *bucket) isOverdue(counter *unansweredRequests) bool {
+	timeout := b.getFailureTimeout()
+	b.store.mutex.Lock()
+	defer b.store.mutex.Unlock()
+	return counter.isOverdue(b.store.tasks.Now(), timeout, minFailureCount)
+}
+
+func (b *bucket) getFailureTimeout() time.Duration {
 	s := b.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -123,7 +122,7 @@ func (b *bucket) isOverdue(counter *unansweredRequests) bool {
 			timeout = min(max(timeout, latencyFactor*other.marker.latency), maxFailureTimeout)
 		}
 	}
-	return counter.isOverdue(now, timeout, minFailureCount)
+	return timeout
 }
 
 func (b *bucket) isUnreachableFor(duration time.Duration) bool {
@@ -151,7 +150,7 @@ func (l link) isLost() bool {
 	return marker.lastAnswered >= l.firstCheck && marker.id != l.id
 }
 
-func (l link) hasFailed() bool { return l.isLost() || l.isUnreachable() }
+func (l link) hasFailed() bool { return l.getCondition() == conditionFailed }
 
 // isReadable may be true for a bucket that refuses writes.
 func (l link) isReadable() bool { return !l.isLost() && !l.isOverdue(&l.checks) }
@@ -172,17 +171,36 @@ func (l link) confirmMarker(ctx context.Context, urgency checkUrgency) error {
 	return l.waitForMarker(ctx, l.requestCheck(urgency))
 }
 
+// waitForRecentMarker precedes each mutation, so that a process that starts or resumes sends none to a prefix that now belongs
+// to another cluster. It cannot stop a request that is late on its way, and so replaces no check after the answer.
+func (l link) waitForRecentMarker(ctx context.Context) error {
+	for {
+		marker := l.getMarker()
+		// The lower latency excludes a pause of this process during one check.
+		if marker.lastAnswered >= l.firstCheck && l.store.tasks.Now()-marker.readAt < markerLifetime+2*min(marker.latency, marker.previousLatency) {
+			return l.waitForMarker(ctx, l.firstCheck)
+		}
+		if err := l.confirmMarker(ctx, checkShared); err != nil {
+			return err
+		}
+	}
+}
+
 // newLossError returns an objectstore.ErrInternal, which callers take for an unreadable object and never for a vacant one.
 func (l link) newLossError() error {
 	return fmt.Errorf("%w: log store %s has lost its entries, because its %s is missing or was replaced", objectstore.ErrInternal, l.url, cluster.IdentityKey)
 }
 
-// sendUnlessLost returns an answer that may come from an emptied bucket. chain.execute confirms it.
-func (l link) sendUnlessLost(ctx context.Context, counter *unansweredRequests, send request) error {
+// sendUnlessLost sends a read. Its answer may come from an emptied bucket, so chain.execute confirms it.
+func (l link) sendUnlessLost(ctx context.Context, send request) error {
 	if l.isLost() {
 		return l.newLossError()
 	}
-	return l.sendRequest(ctx, counter, send)
+	err := l.sendRequest(ctx, nil, send)
+	if errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrRejected) {
+		l.requestTests(0, false)
+	}
+	return err
 }
 
 // sendUnlessFailed sends a request of the collector, which must not reach a prefix that now belongs to another cluster.
@@ -193,16 +211,35 @@ func (l link) sendUnlessFailed(ctx context.Context, send request) error {
 	if err := l.confirmMarker(ctx, checkShared); err != nil {
 		return err
 	}
-	return l.sendRequest(ctx, nil, send)
+	if err := l.waitForRecentMarker(ctx); err != nil {
+		return err
+	}
+	if err := l.sendRequest(ctx, nil, send); !errors.Is(err, objectstore.ErrFull) || l.getCondition() == conditionWorking {
+		return err
+	}
+	return nil
 }
 
 func (l link) createObject(ctx context.Context, key string, body []byte) error {
-	return l.sendUnlessLost(ctx, &l.writes, func(ctx context.Context, store objectstore.Store) error { return store.Create(ctx, key, body) })
+	if err := l.waitForRecentMarker(ctx); err != nil {
+		return err
+	}
+	err := l.sendRequest(ctx, &l.writes, func(ctx context.Context, store objectstore.Store) error { return store.Create(ctx, key, body) })
+	l.observeWrite(len(body), err)
+	return err
+}
+
+func (l link) getObject(ctx context.Context, key string) (body []byte, err error) {
+	err = l.sendUnlessLost(ctx, func(ctx context.Context, store objectstore.Store) (err error) {
+		body, err = store.Get(ctx, key)
+		return err
+	})
+	return body, err
 }
 
 // probeKey returns nil if key is occupied, and objectstore.ErrNotFound if it is vacant.
 func (l link) probeKey(ctx context.Context, key string) error {
-	return l.sendUnlessLost(ctx, nil, func(ctx context.Context, store objectstore.Store) error {
+	return l.sendUnlessLost(ctx, func(ctx context.Context, store objectstore.Store) error {
 		_, err := store.GetPrefix(ctx, key, 1)
 		return err
 	})

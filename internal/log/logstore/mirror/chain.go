@@ -18,6 +18,9 @@ const (
 	registerPrefix = "survivors/"
 	// The register replaces a check of the head that is later than the tail's by minHeadDelay, plus latencyFactor times the tail's latency.
 	minHeadDelay = 50 * time.Millisecond
+
+	// These index chain.links.
+	headIndex, tailIndex = 0, 1
 )
 
 var (
@@ -29,6 +32,8 @@ var (
 type registerObject struct {
 	FormatVersion int               `json:"format_version"`
 	Survivor      cluster.LogBucket `json:"survivor"`
+	// The positions below MirroredEnd were committed before the register existed, so both buckets got them. Release 0.4 omits it.
+	MirroredEnd uint64 `json:"mirrored_end,string,omitempty"`
 }
 
 // chain is a range of segments and the buckets that hold them.
@@ -45,6 +50,8 @@ type chain struct {
 	// sole is the only bucket that decides, or nil while the chain is mirrored. This process learnt it at failedOverAt.
 	sole         *link
 	failedOverAt time.Duration
+	// mirroredEnd is that of the register.
+	mirroredEnd uint64
 	// pendingRequests use both buckets, and are cancelled once there is a survivor.
 	pendingRequests []*context.CancelFunc
 	usedAt          time.Duration
@@ -63,8 +70,8 @@ func (s *Store) newChain(route cluster.Chain, lastSegment uint64) *chain {
 	return c
 }
 
-func (c *chain) getHead() link { return c.links[0] }
-func (c *chain) getTail() link { return c.links[1] }
+func (c *chain) getHead() link { return c.links[headIndex] }
+func (c *chain) getTail() link { return c.links[tailIndex] }
 
 func (c *chain) getSole() *link {
 	c.store.mutex.Lock()
@@ -135,7 +142,7 @@ func (c *chain) execute(ctx context.Context, urgency checkUrgency, onBoth func(c
 func (c *chain) confirmTail(ctx context.Context, urgency checkUrgency, headAgrees bool) error {
 	head, sentAt := c.getHead(), c.store.tasks.Now()
 	var headCheck checkNumber
-	if headAgrees = headAgrees && !head.hasFailed(); headAgrees {
+	if headAgrees = headAgrees && head.isReadable(); headAgrees {
 		headCheck = head.requestCheck(urgency)
 	}
 	if err := c.getTail().confirmMarker(ctx, urgency); err != nil {
@@ -159,16 +166,22 @@ func (c *chain) confirmTail(ctx context.Context, urgency checkUrgency, headAgree
 
 // createEntry returns nil or objectstore.ErrExists only for what the deciding bucket holds.
 func (c *chain) createEntry(ctx context.Context, key string, body []byte) error {
-	return c.execute(ctx, checkAtOnce, func(ctx context.Context) (bool, error) {
+	var isDifferent bool
+	err := c.execute(ctx, checkAtOnce, func(ctx context.Context) (bool, error) {
 		sentAt := c.store.tasks.Now()
 		err := c.getHead().createObject(ctx, key, body)
 		if err == nil {
-			err = c.getTail().createObject(ctx, key, body)
+			err = c.createCopy(ctx, key, body)
 		} else if errors.Is(err, objectstore.ErrExists) {
 			err = c.completeCopy(ctx, key, c.store.tasks.Now()-sentAt)
 		}
+		isDifferent = errors.Is(err, ErrCopiesDiffer)
 		return true, err
 	}, func(ctx context.Context, sole link) error { return sole.createObject(ctx, key, body) })
+	if isDifferent && errors.Is(err, objectstore.ErrExists) {
+		return fmt.Errorf("%w: %w", ErrCopiesDiffer, err)
+	}
+	return err
 }
 
 // completeCopy follows a lost race, and returns objectstore.ErrExists once the tail is occupied. The head's entry alone does not
@@ -186,17 +199,18 @@ func (c *chain) completeCopy(ctx context.Context, key string, copyDelay time.Dur
 
 // copyEntry sends the head's entry to the tail, and returns nil if the tail is then occupied. That is safe at any time: it equals a late PUT of the winner.
 func (c *chain) copyEntry(ctx context.Context, key string) error {
-	var winner []byte
-	err := c.getHead().sendUnlessLost(ctx, nil, func(ctx context.Context, store objectstore.Store) (err error) {
-		winner, err = store.Get(ctx, key)
-		return err
-	})
+	// The tail's vacancy may be that of a prefix which another cluster now uses.
+	tailCheck := c.getTail().requestCheck(checkAtOnce)
+	winner, err := c.getHead().getObject(ctx, key)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return fmt.Errorf("%s was deleted from log store %s before its copy", key, c.Head.URL)
 	} else if err != nil {
 		return err
 	}
-	if err := c.getTail().createObject(ctx, key, winner); !errors.Is(err, objectstore.ErrExists) {
+	if err := c.getTail().waitForMarker(ctx, tailCheck); err != nil {
+		return err
+	}
+	if err := c.createCopy(ctx, key, winner); !errors.Is(err, objectstore.ErrExists) {
 		return err
 	}
 	return nil
@@ -218,7 +232,7 @@ func (c *chain) readEntry(ctx context.Context, key string, read request) error {
 			}
 			headAnswered.Open()
 		})
-		if err := c.getTail().sendUnlessLost(ctx, nil, read); !errors.Is(err, objectstore.ErrNotFound) {
+		if err := c.getTail().sendUnlessLost(ctx, read); !errors.Is(err, objectstore.ErrNotFound) {
 			return true, err
 		}
 		tailLatency := s.tasks.Now() - sentAt
@@ -235,7 +249,7 @@ func (c *chain) readEntry(ctx context.Context, key string, read request) error {
 		default:
 			return true, c.repairCopy(ctx, key, read)
 		}
-	}, func(ctx context.Context, sole link) error { return sole.sendUnlessLost(ctx, nil, read) })
+	}, func(ctx context.Context, sole link) error { return sole.sendUnlessLost(ctx, read) })
 }
 
 // readCopy reads the tail again for an entry that only the head had. Its copy usually arrives within copyDelay.
@@ -243,7 +257,7 @@ func (c *chain) readCopy(ctx context.Context, read request, copyDelay time.Durat
 	if err := c.store.tasks.Sleep(ctx, copyDelay); err != nil {
 		return err
 	}
-	return c.getTail().sendUnlessLost(ctx, nil, read)
+	return c.getTail().sendUnlessLost(ctx, read)
 }
 
 // repairCopy copies and reads an entry whose winner has died, or that the tail has lost. It never reports a vacancy.
@@ -251,7 +265,7 @@ func (c *chain) repairCopy(ctx context.Context, key string, read request) error 
 	if err := c.copyEntry(ctx, key); err != nil {
 		return err
 	}
-	if err := c.getTail().sendUnlessLost(ctx, nil, read); !errors.Is(err, objectstore.ErrNotFound) {
+	if err := c.getTail().sendUnlessLost(ctx, read); !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
 	return fmt.Errorf("%s was deleted from log store %s after its copy", key, c.Tail.URL)
@@ -268,7 +282,7 @@ func (c *chain) readUncopiedEntry(ctx context.Context, key string, read request)
 			c.store.logger.Warn("reading entries that only the head has, of which the last may be writes with an unknown outcome", "head", c.Head.URL, "tail", c.Tail.URL, "key", key)
 		}
 	}
-	return cmp.Or(c.getHead().sendUnlessLost(ctx, nil, read), c.getHead().confirmMarker(ctx, checkShared))
+	return cmp.Or(c.getHead().sendUnlessLost(ctx, read), c.getHead().confirmMarker(ctx, checkShared))
 }
 
 // confirmLinks makes one attempt to show that the deciding bucket still has its entries.
@@ -300,31 +314,31 @@ func (c *chain) readRegister(ctx context.Context) error {
 	if index < 0 {
 		return fmt.Errorf("%s names %+v, which is not in its chain", key, object.Survivor)
 	}
-	c.setSurvivor(index)
+	c.setSurvivor(index, object.MirroredEnd)
 	return nil
 }
 
 // proposeSurvivor makes one attempt to have the register name a survivor, which need not be links[index].
-func (c *chain) proposeSurvivor(ctx context.Context, index int) error {
-	body, err := json.Marshal(registerObject{formatVersion, cluster.LogBucket{URL: c.links[index].url, ID: c.links[index].id}})
+func (c *chain) proposeSurvivor(ctx context.Context, index int, mirroredEnd uint64) error {
+	body, err := json.Marshal(registerObject{formatVersion, cluster.LogBucket{URL: c.links[index].url, ID: c.links[index].id}, mirroredEnd})
 	if err != nil {
 		return err
 	}
 	switch err = c.store.Store.Create(ctx, c.formatRegisterKey(), body); {
 	case err == nil:
-		c.setSurvivor(index)
+		c.setSurvivor(index, mirroredEnd)
 	case errors.Is(err, objectstore.ErrExists), errors.Is(err, objectstore.ErrConflict):
 		err = c.readRegister(ctx)
 	}
 	return err
 }
 
-func (c *chain) setSurvivor(index int) {
+func (c *chain) setSurvivor(index int, mirroredEnd uint64) {
 	s := c.store
 	s.mutex.Lock()
 	isNew, pendingRequests := c.sole == nil, c.pendingRequests
 	if c.pendingRequests = nil; isNew {
-		c.sole, c.failedOverAt = &c.links[index], s.tasks.Now()
+		c.sole, c.failedOverAt, c.mirroredEnd = &c.links[index], s.tasks.Now(), mirroredEnd
 	}
 	s.mutex.Unlock()
 	for _, cancel := range pendingRequests {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
@@ -67,17 +68,19 @@ func (f *fixture) storeLayout(layout cluster.LogLayout) {
 	f.main.Set(cluster.IdentityKey, fmt.Appendf(nil, `{"cluster_id":"7","log":%s}`, body))
 }
 
-func (f *fixture) startProcess(role Role) *process {
-	p := &process{clients: map[string]*simstore.Client{}, mainClient: f.main.NewClient(f)}
+func (f *fixture) startProcess(role Role) *process { return f.startProcessOn(f, role) }
+
+func (f *fixture) startProcessOn(tasks scheduler.Scheduler, role Role) *process {
+	p := &process{clients: map[string]*simstore.Client{}, mainClient: f.main.NewClient(tasks)}
 	for url, bucket := range f.buckets {
-		p.clients[url] = bucket.NewClient(f)
+		p.clients[url] = bucket.NewClient(tasks)
 	}
 	p.Store = Start(f.ctx, Config{
 		Options: Options{
 			Role: role, CountMembers: func() int { return len(f.members) },
 			OpenBucket: func(_ context.Context, url string) (Bucket, error) { return p.clients[url], nil },
 		},
-		Main:     retry.Store{Scheduler: f, Store: p.mainClient, Clock: p.mainClient, Logger: slog.New(slog.DiscardHandler)},
+		Main:     retry.Store{Scheduler: tasks, Store: p.mainClient, Clock: p.mainClient, Logger: slog.New(slog.DiscardHandler)},
 		Identity: f.identity, OnContradiction: func(contradiction *objectstore.ContradictionError) { p.contradiction = contradiction },
 	})
 	if role == RoleMember {

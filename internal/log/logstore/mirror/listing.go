@@ -52,9 +52,11 @@ func (s *Store) listObjects(ctx context.Context, prefix, afterKey string, limit 
 		if err = c.checkAvailable(ctx); err == nil {
 			page, err = listPage(c, ctx, afterKey, pageLimit)
 		}
-		if errors.Is(err, errOmitted) {
-			omission = err
-		} else if err != nil {
+		var chainOmission error
+		if errors.Is(err, ErrUnavailable) {
+			page, chainOmission, err = c.listUnavailable(ctx, afterKey, pageLimit, err)
+		}
+		if err != nil {
 			return nil, err
 		}
 		// A full page that ends at a known route needs no search for the end of the chain.
@@ -74,6 +76,7 @@ func (s *Store) listObjects(ctx context.Context, prefix, afterKey string, limit 
 				objects, omission = append(objects, object), nil
 			}
 		}
+		omission = cmp.Or(chainOmission, omission)
 		switch {
 		case limit > 0 && len(objects) == limit:
 			return objects, nil
@@ -85,6 +88,31 @@ func (s *Store) listObjects(ctx context.Context, prefix, afterKey string, limit 
 			return objects, omission
 		}
 	}
+}
+
+// listUnavailable follows cause, an ErrUnavailable. It returns what a command finds in the former mirror,
+// and as omission the error for the rest of the chain, if the process does without that.
+func (c *chain) listUnavailable(ctx context.Context, afterKey string, limit int, cause error) (page []objectstore.ObjectInfo, omission, err error) {
+	s, mirroredEnd := c.store, c.getMirroredEnd()
+	if endKey := logformat.FormatKey(mirroredEnd); s.config.Role != RoleMember && mirroredEnd != 0 && afterKey < endKey {
+		lastSegment, _, err := s.findLastSegment(ctx, c)
+		if err != nil {
+			return nil, nil, err
+		}
+		isRead, err := c.readFormerMirror(ctx, newListRequest(afterKey, limit, &page))
+		if err != nil {
+			return nil, nil, err
+		}
+		page = slices.DeleteFunc(page, func(object objectstore.ObjectInfo) bool { return object.Key >= endKey })
+		if isRead && (s.getSegment(mirroredEnd) > lastSegment || limit > 0 && len(page) == limit) {
+			return page, nil, nil
+		}
+	}
+	if !errors.Is(cause, errOmitted) {
+		return nil, nil, cause
+	}
+	c.reportOmission()
+	return page, cause, nil
 }
 
 func newListRequest(afterKey string, limit int, objects *[]objectstore.ObjectInfo) request {
@@ -104,10 +132,10 @@ func (c *chain) listEntries(ctx context.Context, afterKey string, limit int) (ob
 				return false, err
 			}
 		}
-		err := c.getTail().sendUnlessLost(ctx, nil, list)
+		err := c.getTail().sendUnlessLost(ctx, list)
 		objects = mergePages(objects, headObjects, limit)
 		return false, err
-	}, func(ctx context.Context, sole link) error { return sole.sendUnlessLost(ctx, nil, list) })
+	}, func(ctx context.Context, sole link) error { return sole.sendUnlessLost(ctx, list) })
 	return objects, err
 }
 

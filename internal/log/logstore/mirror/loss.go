@@ -44,17 +44,45 @@ func (c *chain) checkAvailable(ctx context.Context) error {
 }
 
 func (c *chain) newUnavailableError() error {
-	s, cause := c.store, errOmitted
-	firstPosition := c.FirstSegment * s.config.Identity.SegmentSize
-	switch {
-	case s.config.Role == RoleMember:
-	case !c.isLost() && !s.config.SkipsUnreachable:
-		cause = ErrUnavailable
-	case !c.isReportedMissing.Swap(true):
-		s.logger.Warn("the log stores of earlier entries are emptied or unreachable, so those entries count as missing",
-			"log_stores", c.listActiveURLs(), "first_position", firstPosition)
+	s, cause := c.store, ErrUnavailable
+	if s.config.Role == RoleMember || s.config.SkipsUnreachable || c.isLost() {
+		cause = errOmitted
 	}
-	return fmt.Errorf("%w: %v, from position %d", cause, c.listActiveURLs(), firstPosition)
+	return fmt.Errorf("%w: %v, from position %d", cause, c.listActiveURLs(), c.FirstSegment*s.config.Identity.SegmentSize)
+}
+
+// reportOmission warns a command's user once.
+func (c *chain) reportOmission() {
+	if s := c.store; s.config.Role != RoleMember && !c.isReportedMissing.Swap(true) {
+		s.logger.Warn("the log stores of earlier entries are emptied or unreachable, so those entries count as missing",
+			"log_stores", c.listActiveURLs(), "first_position", max(c.FirstSegment*s.config.Identity.SegmentSize, c.getMirroredEnd()))
+	}
+}
+
+func (c *chain) getMirroredEnd() uint64 {
+	c.store.mutex.Lock()
+	defer c.store.mutex.Unlock()
+	return c.mirroredEnd
+}
+
+// readFormerMirror sends a command's read to the bucket that is not the survivor. Its entries count only below getMirroredEnd.
+// isRead is false if that bucket is lost too, or lacks the entry. An outage is an error, unless the operator accepts a gap.
+func (c *chain) readFormerMirror(ctx context.Context, read request) (isRead bool, err error) {
+	former := c.getHead()
+	if c.getSole().bucket == former.bucket {
+		former = c.getTail()
+	}
+	if former.isLost() || c.store.config.SkipsUnreachable && former.isUnreachableFor(outageTimeout) {
+		return false, nil
+	} else if !former.isReadable() {
+		return false, fmt.Errorf("%w: %s, which has the copies from position %d", ErrUnavailable, former.url, c.FirstSegment*c.store.config.Identity.SegmentSize)
+	}
+	if err = former.sendUnlessLost(ctx, read); errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	} else if err == nil {
+		err = former.confirmMarker(ctx, checkShared)
+	}
+	return err == nil, err
 }
 
 // IsDispensable reports whether a later chain than that of position has two checkpoints. It retries until ctx ends.

@@ -19,6 +19,8 @@ const (
 	maxCheckSpacing = 25 * time.Millisecond
 	// maxCheckAttempts checks must fail before the answer that waits for them is discarded.
 	maxCheckAttempts = 3
+	// markerLifetime is the age of the last check at which a mutation waits for another. A running process never reaches it.
+	markerLifetime = 3 * checkInterval
 )
 
 // checkNumber numbers the checks of one bucket from 1, in the order in which they are sent.
@@ -38,11 +40,13 @@ const (
 type markerChecks struct {
 	// lastScheduled exceeds lastSent while a task is about to send that check.
 	lastScheduled, lastSent, lastAnswered, lastFailed checkNumber
-	// id is what lastAnswered has found, or 0 without a marker of this cluster. failure is the error of lastFailed.
-	id      uint64
+	// id is what lastAnswered has found, or 0 without a marker of this cluster. If isMissing, no other cluster has one either.
+	id        uint64
+	isMissing bool
+	// failure is the error of lastFailed.
 	failure error
-	// lastSent was sent at sentAt. lastAnswered was sent at readAt, and took latency.
-	sentAt, readAt, latency time.Duration
+	// lastSent was sent at sentAt. lastAnswered was sent at readAt, and took latency. The answer before it took previousLatency.
+	sentAt, readAt, latency, previousLatency time.Duration
 	// completed opens once a further check has ended.
 	completed scheduler.Latch
 }
@@ -71,14 +75,18 @@ func (b *bucket) readMarker(ctx context.Context) error {
 		}
 		return err
 	})
-	if errors.Is(err, objectstore.ErrNotFound) {
+	isMissing := errors.Is(err, objectstore.ErrNotFound)
+	if isMissing {
 		err = nil
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch isAnswered := err == nil || errors.Is(err, objectstore.ErrNoBucket); {
 	case isAnswered && check > m.lastAnswered:
-		m.lastAnswered, m.id, m.readAt, m.latency = check, id, sentAt, s.tasks.Now()-sentAt
+		m.lastAnswered, m.id, m.isMissing, m.readAt, m.latency, m.previousLatency = check, id, isMissing, sentAt, s.tasks.Now()-sentAt, m.latency
+		if id == 0 {
+			b.writes.count, b.tests = 0, newBucketTests() // No probe is written to such a bucket.
+		}
 	case !isAnswered && check > m.lastFailed:
 		m.lastFailed, m.failure = check, err
 	}

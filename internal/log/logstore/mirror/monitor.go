@@ -3,11 +3,12 @@ package mirror
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/cluster"
-	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 const (
@@ -42,7 +43,7 @@ func (s *Store) startMonitor() {
 	}
 	if s.config.Role == RoleMember {
 		s.repeatTask(reportPollInterval, s.newReporter())
-		s.repeatTask(pollInterval, s.readLayout)
+		s.repeatTask(pollInterval, func() { _ = s.main.Do(s.ctx, cluster.IdentityKey, s.readLayout) })
 		s.repeatTask(checkInterval, s.newChainProposer())
 	}
 }
@@ -96,10 +97,13 @@ func (s *Store) listWatchedBuckets() (watched []*bucket) {
 // checkBuckets starts the checks that are due.
 func (s *Store) checkBuckets() {
 	for _, b := range s.listWatchedBuckets() {
+		b.startTestIfDue(nil)
 		isUnreachable := b.isUnreachable()
+		// A limit of a bucket in use does not keep the other one out of the next chain.
+		isUnfit := b.getCondition() != conditionWorking && !slices.Contains(s.getLastChain().listActiveURLs(), b.url)
 		s.mutex.Lock()
 		now := s.tasks.Now()
-		if isUnreachable || now-b.marker.sentAt > watchPeriod {
+		if isUnreachable || isUnfit || now-b.marker.sentAt > watchPeriod {
 			b.failedAt = now
 		}
 		isWriteLate := b.writes.isOverdue(now, tickInterval, 1)
@@ -107,8 +111,8 @@ func (s *Store) checkBuckets() {
 		s.mutex.Unlock()
 		if isDue {
 			s.startRequest(func(ctx context.Context) {
-				if b.readMarker(ctx) == nil && isWriteLate {
-					_ = b.probeWrites(ctx) // b.writes has the result.
+				if b.readMarker(ctx) == nil && isWriteLate && b.getMarker().id != 0 {
+					_ = b.probeWrites(ctx, 0) // b.writes has the result.
 				}
 			})
 		}
@@ -120,7 +124,7 @@ func (s *Store) newRegisterPoller() func() {
 	readTimes := map[*chain]time.Duration{}
 	return func() {
 		for _, c := range s.listWatchedChains() {
-			if readAt, wasRead := readTimes[c]; c.getSole() == nil && (!wasRead || s.tasks.Now()-readAt >= pollInterval || slices.ContainsFunc(c.links, link.hasFailed)) {
+			if readAt, wasRead := readTimes[c]; c.getSole() == nil && (!wasRead || s.tasks.Now()-readAt >= pollInterval || slices.ContainsFunc(c.links, link.hasFailed) || c.findSurvivor() >= 0) {
 				readTimes[c] = s.tasks.Now()
 				_ = s.main.Do(s.ctx, registerPrefix, c.readRegister)
 			}
@@ -128,14 +132,19 @@ func (s *Store) newRegisterPoller() func() {
 	}
 }
 
-// findSurvivor returns the index of the only bucket of a mirrored chain that works for this process, or -1.
+// findSurvivor returns the index of the bucket of a mirrored chain that works better than the other for this process, or -1.
 func (c *chain) findSurvivor() int {
-	if c.getSole() != nil || c.getHead().hasFailed() == c.getTail().hasFailed() {
+	if c.getSole() != nil {
 		return -1
 	}
-	return slices.IndexFunc(c.links, func(l link) bool {
-		return !l.hasFailed() && c.store.tasks.Now()-l.getMarker().readAt < maxFailureTimeout
-	})
+	index, head, tail := headIndex, c.getHead().getCondition(), c.getTail().getCondition()
+	if tail < head {
+		index = tailIndex
+	}
+	if head == tail || c.store.tasks.Now()-c.links[index].getMarker().readAt >= maxFailureTimeout {
+		return -1
+	}
+	return index
 }
 
 // proposalPacer delays the repetition of a proposal that has had no effect. The zero value allows one at once.
@@ -174,7 +183,7 @@ func (s *Store) failOver(c *chain) {
 		// Running members choose first.
 		if s.tasks.Sleep(s.ctx, reportDelay) == nil && s.main.Do(s.ctx, registerPrefix, c.readRegister) == nil && c.findSurvivor() == index {
 			s.logger.Warn("no member has chosen a survivor, so the last entries that this command reads may differ from the cluster's", "failed_log_store", failed.url)
-			c.setSurvivor(index)
+			c.setSurvivor(index, 0)
 		}
 		return
 	}
@@ -182,9 +191,10 @@ func (s *Store) failOver(c *chain) {
 	isAgreed := failed.isLost() && c.isClosed() || s.collectReports(func() bool { return c.findSurvivor() == index }, func(r reports, minCount int) bool {
 		return r[failed.url].countLead() >= 0 && r[failed.url].failedCount >= minCount &&
 			// Of two groups of equal size that each reach one bucket, the head's continues.
-			(r[failed.url].countLead() > 0 || index == 0 && r[survivor.url].countLead() == 0)
+			(r[failed.url].countLead() > 0 || index == headIndex && r[survivor.url].countLead() == 0)
 	})
 	if isAgreed {
+		mirroredEnd := c.findCommittedEnd()
 		_ = s.main.Do(s.ctx, registerPrefix, func(ctx context.Context) error {
 			if c.findSurvivor() != index {
 				return nil
@@ -192,16 +202,31 @@ func (s *Store) failOver(c *chain) {
 			if err := survivor.confirmMarker(ctx, checkAtOnce); err != nil {
 				return err
 			}
-			return c.proposeSurvivor(ctx, index)
+			return c.proposeSurvivor(ctx, index, mirroredEnd)
 		})
 	}
 }
 
-// readLayout finds a replacement of the log stores.
-func (s *Store) readLayout() {
-	body, err := s.main.Get(s.ctx, cluster.IdentityKey)
+// findCommittedEnd returns a position below which all of the chain is committed.
+func (c *chain) findCommittedEnd() uint64 {
+	s := c.store
+	if c.isClosed() && (s.nextPosition.Load() == 0 || slices.Contains(s.listOpenChains(), c)) {
+		// This member may be replaying a chain that the others have left.
+		if isDispensable, _ := s.IsDispensable(s.ctx, c.FirstSegment*s.config.Identity.SegmentSize); isDispensable { // It fails only once s.ctx has ended.
+			return math.MaxUint64
+		}
+	}
+	return s.nextPosition.Load()
+}
+
+// readLayout makes one attempt to find a replacement of the log stores. Package logstore handles a prefix that is no longer the cluster's.
+func (s *Store) readLayout(ctx context.Context) error {
+	body, err := s.Store.Get(ctx, cluster.IdentityKey)
 	if err != nil {
-		return // Package logstore handles a missing object.
+		return err
+	}
+	if err := s.config.Identity.GetIncarnation().CheckObject(body); err != nil {
+		return fmt.Errorf("%s %w", cluster.IdentityKey, err)
 	}
 	layout, err := cluster.DecodeLogLayout(body, s.config.Identity.ClusterID)
 	s.mutex.Lock()
@@ -209,16 +234,21 @@ func (s *Store) readLayout() {
 	if err == nil && layout.Generation > s.layout.Generation {
 		s.layout = layout
 	}
+	return err
 }
 
 // newChainProposer begins a new chain once the last one differs from the layout, and all buckets of the layout work.
+//
+// A layout that reverts an earlier one also gets its own chain. Until that exists, a late route can still begin one in the withdrawn buckets.
 func (s *Store) newChainProposer() func() {
 	var pacer proposalPacer
+	samples := map[*bucket]contentSample{}
 	return func() {
 		last, layout := s.getLastChain(), s.getLayout()
-		if slices.Equal(last.listActiveURLs(), layout.ListURLs()) || layout.Generation < last.Generation {
+		areMarked := s.adoptBuckets(layout, last, samples)
+		if layout.Generation < last.Generation || layout.Generation == last.Generation && slices.Equal(last.listActiveURLs(), layout.ListURLs()) {
 			pacer = proposalPacer{}
-		} else if s.nextPosition.Load() != 0 && len(s.listOpenChains()) == 1 && s.haveRecovered(layout) && pacer.isDue(s.tasks.Now()) {
+		} else if areMarked && s.nextPosition.Load() != 0 && len(s.listOpenChains()) == 1 && s.haveRecovered(layout) && pacer.isDue(s.tasks.Now()) {
 			if err := s.beginChain(last, layout); err != nil && s.ctx.Err() == nil {
 				s.logger.Warn("cannot continue the log in all of its log stores", "log_stores", layout.ListURLs(), "error", err)
 			}
@@ -258,37 +288,22 @@ func (s *Store) beginChain(last *chain, layout cluster.LogLayout) error {
 	}
 	var buckets [cluster.MaxLogStoreCount]cluster.LogBucket
 	for index, url := range layout.ListURLs() {
-		// A new marker in the survivor would continue a log whose end is lost.
-		id, err := s.getBucket(url).ensureMarker(ctx, !slices.Contains(last.listActiveURLs(), url))
-		if err != nil {
+		b := s.getBucket(url)
+		if err := b.readMarker(ctx); err != nil {
 			return err
 		}
-		buckets[index] = cluster.LogBucket{URL: url, ID: id}
+		if buckets[index] = (cluster.LogBucket{URL: url, ID: b.getMarker().id}); buckets[index].ID == 0 {
+			return errors.New(url + " does not belong to this cluster")
+		}
 	}
 	for c, lastSegment := s.getLastRoute(); c == last; c, lastSegment = s.getLastRoute() {
+		if err := s.readLayout(ctx); err != nil || s.getLayout() != layout {
+			return err
+		}
 		if err := s.createRoute(ctx, lastSegment+1, cluster.Chain{FirstSegment: lastSegment + 1, Head: buckets[0], Tail: buckets[1], Generation: layout.Generation}); err != nil {
 			return err
 		}
 	}
 	s.logger.Info("the log continues in a new chain", "log_stores", s.getLastChain().listActiveURLs(), "position", s.GetBoundary())
 	return nil
-}
-
-// ensureMarker returns the ID in the bucket's marker. If mayCreate, a bucket that was emptied gets a new one.
-func (b *bucket) ensureMarker(ctx context.Context, mayCreate bool) (uint64, error) {
-	s := b.store
-	err := b.readMarker(ctx)
-	if err == nil && b.getMarker().id == 0 && mayCreate {
-		marker := cluster.LogMarker{ClusterID: s.config.Identity.ClusterID, StoreURL: s.config.Identity.Log.StoreURL, BucketID: max(s.tasks.Uint64(), 1)}
-		if err = b.sendRequest(ctx, &b.writes, func(ctx context.Context, store objectstore.Store) error {
-			return store.Create(ctx, cluster.IdentityKey, marker.Encode())
-		}); isAnswer(err) {
-			err = b.readMarker(ctx)
-		}
-	}
-	id := b.getMarker().id
-	if err == nil && id == 0 {
-		err = errors.New(b.url + " does not belong to this cluster")
-	}
-	return id, err
 }

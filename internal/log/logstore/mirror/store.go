@@ -4,16 +4,19 @@
 // only its copy in the tail decides. A create-only register may name either bucket as the survivor, which a member
 // that has read the register uses alone. No member has to read it: one that follows the old rule stays correct.
 //
-//	route.go    which chain holds a segment
-//	chain.go    claims and reads in a chain, and its register
-//	listing.go  listings across chains
-//	bucket.go   whether a bucket answers
-//	marker.go   whether a bucket still held its entries when it answered
-//	loss.go     what follows if a chain has no bucket left
-//	monitor.go  when a chain fails over, and when a new one begins
-//	report.go   what the other members say of each bucket
+//	route.go       which chain holds a segment
+//	chain.go       claims and reads in a chain, and its register
+//	difference.go  what follows if the tail holds another object than the head
+//	listing.go     listings across chains
+//	bucket.go      whether a bucket answers
+//	marker.go      whether a bucket still held its entries when it answered
+//	loss.go        what follows if a chain has no bucket left
+//	adoption.go    when an emptied bucket gets a new marker
+//	condition.go   whether a bucket takes each kind and size of request
+//	monitor.go     when a chain fails over, and when a new one begins
+//	report.go      what the other members say of each bucket
 //
-// The last two decide only when something happens, so a mistake in them costs availability, never agreement.
+// The last three decide only when something happens, so a mistake in them costs availability, never agreement.
 // model/mirror.pml checks the rules, and journal/mirrored-log.md has the alternatives.
 package mirror
 
@@ -88,7 +91,9 @@ type Store struct {
 	// ctx ends background work, and the requests that outlive their calls.
 	ctx context.Context
 	// processID names this process in reports and write probes.
-	processID string
+	processID uint64
+	// reportSequence numbers the reports of this process.
+	reportSequence atomic.Uint64
 	// nextPosition follows the member's committed prefix, or is 0 before the first Advance.
 	nextPosition atomic.Uint64
 	// boundary is the first position of the last known chain, or 0 if that is the initial one.
@@ -99,9 +104,10 @@ type Store struct {
 	hasReadRoutes atomic.Bool
 
 	// mutex also guards the variable fields of each chain and bucket.
-	mutex   sync.Mutex
-	layout  cluster.LogLayout
-	buckets []*bucket
+	mutex      sync.Mutex
+	layout     cluster.LogLayout
+	buckets    []*bucket
+	ownReports ownReports
 	// chains is in ascending order, starts with the initial chain, and may have gaps.
 	chains []*chain
 }
@@ -111,7 +117,7 @@ func Start(ctx context.Context, config Config) *Store {
 	tasks, layout := config.Main.Scheduler, config.Identity.Log
 	s := &Store{
 		Store: config.Main.Store, config: config, tasks: tasks, logger: config.Main.Logger, main: config.Main, ctx: ctx, layout: layout,
-		processID: fmt.Sprintf("%016x", tasks.Uint64()), routeDue: tasks.NewSignal(),
+		processID: tasks.Uint64(), routeDue: tasks.NewSignal(),
 		routeLead: logformat.ClaimWindow + min(config.Identity.SegmentSize, maxRouteLead)*(2+tasks.Uint64()%63)/64,
 	}
 	s.main.Timeout = mainTimeout
@@ -122,11 +128,23 @@ func Start(ctx context.Context, config Config) *Store {
 
 // Get implements objectstore.Store.
 func (s *Store) Get(ctx context.Context, key string) (body []byte, err error) {
-	err = s.readObject(ctx, key, func(ctx context.Context, store objectstore.Store) (err error) {
+	read := func(ctx context.Context, store objectstore.Store) (err error) {
 		body, err = store.Get(ctx, key)
 		return err
-	})
-	return body, err
+	}
+	if err := s.readObject(ctx, key, read); err != nil {
+		return nil, err
+	}
+	if position, isEntry := logformat.ParseKey(key); isEntry && logformat.IsForeign(body, s.config.Identity.ClusterID) {
+		c, err := s.findChain(ctx, s.getSegment(position))
+		if err == nil && position >= c.getMirroredEnd() {
+			err = c.confirmStray(ctx, key, body, read)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return body, nil
 }
 
 // GetPrefix implements objectstore.Store.
@@ -155,7 +173,16 @@ func (s *Store) readObject(ctx context.Context, key string, read request) error 
 	if err != nil {
 		return err
 	}
-	if err = c.readEntry(ctx, key, read); errors.Is(err, errOmitted) && s.config.Role != RoleMember {
+	if err = c.readEntry(ctx, key, read); !errors.Is(err, ErrUnavailable) || s.config.Role == RoleMember {
+		return err
+	}
+	if position < c.getMirroredEnd() {
+		if isRead, copyErr := c.readFormerMirror(ctx, read); isRead || copyErr != nil {
+			return copyErr
+		}
+	}
+	if errors.Is(err, errOmitted) {
+		c.reportOmission()
 		// Without later entries, a gap would look like the end of the log.
 		if hasLaterEntries, _ := c.checkLaterEntries(ctx); hasLaterEntries {
 			return fmt.Errorf("%s was only in %v: %w", key, c.listActiveURLs(), objectstore.ErrNotFound)
@@ -251,6 +278,16 @@ func (s *Store) ListActiveBuckets() (stores []objectstore.Store) {
 	return stores
 }
 
+// ListChainBuckets is ListActiveBuckets with the other bucket of the last chain, unless that is lost or unreachable.
+func (s *Store) ListChainBuckets() (stores []objectstore.Store) {
+	for _, l := range s.getLastChain().links {
+		if client := l.client.Load(); client != nil && l.isReadable() {
+			stores = append(stores, *client)
+		}
+	}
+	return stores
+}
+
 // CountDateJumps is the sum of objectstore.Clock.CountDateJumps over the log stores.
 func (s *Store) CountDateJumps() (count uint64) {
 	s.mutex.Lock()
@@ -271,13 +308,16 @@ type Status struct {
 	Boundary uint64
 	// CopyCount is the number of buckets that take the member's next entry. Without Advance, it is the length of ActiveURLs.
 	CopyCount int
+	// IsChangePending is set while no chain has followed the last change of ExpectedURLs. Members may then still begin one in other log stores.
+	IsChangePending bool
 }
 
 // GetStatus returns what this process knows. It sends no request.
 func (s *Store) GetStatus() Status {
-	chains := s.listOpenChains()
+	chains, layout := s.listOpenChains(), s.getLayout()
+	last := chains[len(chains)-1]
 	return Status{
-		ExpectedURLs: s.getLayout().ListURLs(), ActiveURLs: chains[len(chains)-1].listActiveURLs(),
+		ExpectedURLs: layout.ListURLs(), ActiveURLs: last.listActiveURLs(), IsChangePending: last.Generation < layout.Generation,
 		Boundary: s.GetBoundary(), CopyCount: len(chains[0].listActiveLinks()),
 	}
 }
@@ -293,7 +333,7 @@ func (s *Store) ReadStatus(ctx context.Context) (Status, error) {
 
 // IsComplete reports whether new entries go to all of the expected log stores.
 func (s Status) IsComplete() bool {
-	return slices.Equal(s.ExpectedURLs, s.ActiveURLs) && s.CopyCount == len(s.ExpectedURLs)
+	return slices.Equal(s.ExpectedURLs, s.ActiveURLs) && s.CopyCount == len(s.ExpectedURLs) && !s.IsChangePending
 }
 
 func (s *Store) getLayout() cluster.LogLayout {

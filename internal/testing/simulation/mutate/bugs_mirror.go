@@ -8,9 +8,9 @@ const (
 
 var mirrorBugs = []bug{
 	{"mirror-decides-at-head", "promise 1|promise 2", []substitution{{chainPath,
-		"			err = c.getTail().createObject(ctx, key, body)\n", "			_ = c.getTail().createObject(ctx, key, body)\n"}}},
+		"			err = c.createCopy(ctx, key, body)\n", "			_ = c.createCopy(ctx, key, body)\n"}}},
 	{"mirror-takes-occupied-tail-as-copied", "promise 2|no guard fires", []substitution{{chainPath,
-		"			err = c.getTail().createObject(ctx, key, body)\n",
+		"			err = c.createCopy(ctx, key, body)\n",
 		"			if err = c.getTail().createObject(ctx, key, body); isAnswer(err) {\n				err = nil\n			}\n"}}},
 	{"mirror-takes-head-as-occupied", "progress|no guard fires", []substitution{{chainPath,
 		"err = c.completeCopy(ctx, key, c.store.tasks.Now()-sentAt)", "_ = sentAt"}}},
@@ -29,16 +29,17 @@ var mirrorBugs = []bug{
 	{"mirror-ignores-lost-marker", "promise 1|promise 3|no guard fires|redundancy", []substitution{{"log/logstore/mirror/bucket.go",
 		"&& marker.id != l.id", "&& marker.id != l.id && false"}}},
 	{"mirror-assumes-own-survivor", "promise 1|promise 2|promise 3|no guard fires", []substitution{
-		{chainPath, "		err = c.readRegister(ctx)\n", "		c.setSurvivor(index)\n		err = nil\n"},
+		{chainPath, "		err = c.readRegister(ctx)\n", "		c.setSurvivor(index, 0)\n		err = nil\n"},
 		// The reports seldom let two proposals differ.
 		{monitorPath, "		return r[failed.url].countLead() >= 0", "		return r[survivor.url].failedCount > 0 || r[failed.url].countLead() >= 0"}}},
 	{"mirror-assumes-own-route", "promise 1|promise 2|no guard fires", []substitution{{routePath,
 		"if err = s.readRoute(ctx, segment); errors.Is(err, errNoRoute) {", "if err = s.addRoute(segment, proposal); errors.Is(err, errNoRoute) {"}}},
 	{"mirror-fails-over-without-reports", "redundancy", []substitution{{monitorPath, "	if isAgreed {", "	if isAgreed || true {"}}},
 	{"mirror-returns-to-older-layout", "redundancy", []substitution{
-		{monitorPath, " || layout.Generation < last.Generation", ""},
+		{monitorPath, "layout.Generation < last.Generation || layout.Generation == last.Generation && ", ""},
+		{monitorPath, "		if err := s.readLayout(ctx); err != nil || s.getLayout() != layout {\n			return err\n		}\n", ""},
 		// Members seldom differ in their layouts for long enough.
-		{monitorPath, "s.repeatTask(pollInterval, s.readLayout)", "s.repeatTask(time.Minute, s.readLayout)"}}},
+		{monitorPath, "s.repeatTask(pollInterval, ", "s.repeatTask(time.Minute, "}}},
 	{"mirror-waits-for-writes-at-boundary", "redundancy", []substitution{{"log/protocol.go", " || p.frontier < p.boundary", ""}}},
 	{"mirror-writes-no-checkpoint-above-boundary", "redundancy", []substitution{{"replica/maintenance/repair.go", "r.requestCheckpoints(boundary)", "_ = boundary"}}},
 }

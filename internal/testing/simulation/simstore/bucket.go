@@ -43,6 +43,9 @@ type Mutation struct {
 	Body      []byte
 }
 
+// Policy returns the error with which a bucket refuses a request, or nil. key is that of Client.Intercept.
+type Policy func(operation Operation, key string, bodyBytes int) error
+
 type object struct {
 	body         []byte
 	lastModified time.Time
@@ -67,6 +70,10 @@ type Bucket struct {
 	Faults Faults
 	// Outage applies to every client that has no outage of its own.
 	Outage Outage
+	// LastModifiedOffset shifts the date of each object that is written.
+	LastModifiedOffset time.Duration
+	// Policy, if set, applies to the requests that no fault has failed.
+	Policy Policy
 	// IgnoresCreateOnly lets a create-only PUT overwrite an object.
 	IgnoresCreateOnly bool
 	// SkipsNamedDirectory makes a LIST after "a/b" omit the keys under "a/b/", as SeaweedFS does.
@@ -173,7 +180,7 @@ func (b *Bucket) applyMutation(mutation Mutation) bool {
 		if !exists {
 			b.sortedKeys = slices.Insert(b.sortedKeys, index, mutation.Key)
 		}
-		b.objects[mutation.Key] = object{body: mutation.Body, lastModified: b.Now().Truncate(time.Second)}
+		b.objects[mutation.Key] = object{body: mutation.Body, lastModified: b.Now().Add(b.LastModifiedOffset).Truncate(time.Second)}
 	}
 	if b.OnMutation != nil {
 		b.OnMutation(mutation)

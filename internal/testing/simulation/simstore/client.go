@@ -201,6 +201,9 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 	c.RequestCounts[operation]++
 	outcome := c.chooseOutcome(operation, key)
 	latency, commitTime, rejection := bucket.drawCourse(operation, key, outcome)
+	if rejection == nil && bucket.Policy != nil {
+		rejection = bucket.Policy(operation, key, bodyBytes)
+	}
 	if rejection != nil {
 		outcome.DropRequest, outcome.Err = true, cmp.Or(outcome.Err, rejection)
 	}

@@ -1,0 +1,249 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+const otherClusterID = 8
+
+func encodeStray(position uint64) []byte {
+	return logformat.EncodeEntry(logformat.Entry{Position: position}, otherClusterID)
+}
+
+// giveToOtherCluster empties the bucket, and marks it as a log store of otherClusterID.
+func (f *fixture) giveToOtherCluster(url string) {
+	f.emptyBucket(url)
+	f.buckets[url].Set(cluster.IdentityKey, cluster.LogMarker{ClusterID: otherClusterID, StoreURL: "s3://other", BucketID: 2}.Encode())
+}
+
+// replaceTail does what `tailrace log-stores` does.
+func (f *fixture) replaceTail(url string) {
+	layout := &f.identity.Log
+	layout.TailURL, layout.Generation = url, layout.Generation+1
+	f.storeLayout(*layout)
+}
+
+// readStatus returns what `tailrace status` shows.
+func (f *fixture) readStatus() Status {
+	status, err := f.startProcess(RoleReader).ReadStatus(f.ctx)
+	require.NoError(f.t, err)
+	return status
+}
+
+func (f *fixture) advanceMembers(committed uint64) {
+	for _, p := range f.members {
+		p.Advance(committed)
+	}
+}
+
+func TestNoMutationReachesAnotherClustersBucket(t *testing.T) {
+	for name, send := range map[string]func(*fixture, *process){
+		"read":  func(f *fixture, p *process) { _, _ = p.Get(f.ctx, firstKey) },
+		"claim": func(f *fixture, p *process) { _ = p.Create(f.ctx, logformat.FormatKey(2), []byte("entry")) },
+	} {
+		for _, url := range []string{headURL, tailURL} {
+			t.Run(name+" "+url, func(t *testing.T) {
+				runFixture(t, func(f *fixture) {
+					f.buckets[headURL].Set(firstKey, []byte("entry"))
+					f.giveToOtherCluster(url)
+					f.buckets[url].OnMutation = func(mutation simstore.Mutation) { t.Errorf("%v of %s", mutation.Operation, mutation.Key) }
+					p := f.startProcess(RoleMember)
+					p.clients[url].Intercept = func(_ simstore.Operation, key string) *simstore.Outcome {
+						if key != cluster.IdentityKey {
+							return nil
+						}
+						return &simstore.Outcome{ResponseDelay: 400 * time.Millisecond}
+					}
+					send(f, p)
+					f.sleep(time.Minute)
+				})
+			})
+		}
+	}
+}
+
+func TestCollectorThatPausesDuringItsCheckDeletesNothing(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		process := f.NewProcess("collector")
+		p := f.startProcessOn(process, RoleWriter)
+		f.createEntries(p, 1, 1)
+		process.Go(func() { _ = p.Delete(context.Background(), firstKey) })
+		f.buckets[headURL].DrawLatency = func() time.Duration {
+			f.AfterFunc(time.Millisecond, process.Pause)
+			f.buckets[headURL].DrawLatency = f.buckets[tailURL].DrawLatency
+			return 5 * time.Millisecond
+		}
+		f.sleep(5 * time.Second)
+		require.Equal(t, []string{firstKey}, f.buckets[headURL].ListKeys(firstKey))
+		f.giveToOtherCluster(headURL)
+		f.buckets[headURL].Set(firstKey, encodeStray(1))
+		process.Resume()
+		f.sleep(5 * time.Second)
+		assert.Equal(t, []string{firstKey}, f.buckets[headURL].ListKeys(firstKey))
+	})
+}
+
+func TestStrayInTailIsDecidedOnlyIfNoFailoverCanChangeIt(t *testing.T) {
+	key := logformat.FormatKey(2)
+	for name, findStray := range map[string]func(*fixture, *process){
+		"winner": func(f *fixture, p *process) {
+			require.ErrorIs(t, p.Create(f.ctx, key, []byte("entry")), objectstore.ErrExists)
+		},
+		"reader after a dead winner": func(f *fixture, p *process) {
+			f.buckets[headURL].Set(key, []byte("entry"))
+			_, err := p.Get(f.ctx, key)
+			require.NoError(t, err)
+		},
+		"reader before any claim": func(f *fixture, p *process) {
+			_, err := p.Get(f.ctx, key)
+			require.NoError(t, err)
+			assert.True(t, p.GetStatus().IsComplete())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				p := f.startMembers(1)[0]
+				f.buckets[tailURL].Set(key, encodeStray(2))
+				findStray(f, p)
+				f.setSurvivorIfVacant(headURL)
+				body, err := f.startProcess(RoleReader).readAfterRegister(f.ctx, key)
+				require.NoError(t, err)
+				assert.Equal(t, encodeStray(2), body)
+			})
+		})
+	}
+}
+
+func (f *fixture) setSurvivorIfVacant(url string) {
+	if len(f.main.ListKeys(registerPrefix)) == 0 {
+		f.setSurvivor(url)
+	}
+}
+
+func (p *process) readAfterRegister(ctx context.Context, key string) ([]byte, error) {
+	if _, err := p.ReadStatus(ctx); err != nil {
+		return nil, err
+	}
+	return p.Get(ctx, key)
+}
+
+func TestStrayInTailLosesToSurvivingHead(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p, key := f.startMembers(1)[0], logformat.FormatKey(2)
+		f.buckets[tailURL].Set(key, encodeStray(2))
+		f.buckets[headURL].Set(key, []byte("acknowledged"))
+		f.setSurvivor(headURL)
+		body, err := p.Get(f.ctx, key)
+		require.NoError(t, err)
+		assert.Equal(t, "acknowledged", string(body))
+	})
+}
+
+func TestBucketRejoinsOnlyAfterItsDeletion(t *testing.T) {
+	const entryCount = 200
+	for _, keptCount := range []int{0, 3} {
+		runFixture(t, func(f *fixture) {
+			p, tail := f.startMembers(2)[0], f.buckets[tailURL]
+			f.createEntries(p, 1, entryCount)
+			for keys := tail.ListKeys(""); len(keys) > keptCount; keys = keys[1:] {
+				tail.Remove(keys[0])
+				f.sleep(500 * time.Millisecond)
+				require.Empty(t, tail.ListKeys(cluster.IdentityKey))
+			}
+			f.sleep(30 * time.Second)
+			assert.Equal(t, []string{headURL, tailURL}, p.GetStatus().ActiveURLs)
+		})
+	}
+}
+
+func TestBucketWithForeignObjectsDoesNotRejoin(t *testing.T) {
+	for key, body := range map[string][]byte{
+		"photos/1":               nil,
+		logformat.FormatKey(2):   encodeStray(2),
+		logformat.FormatKey(900): logformat.EncodeEntry(logformat.Entry{Position: 900}, 7),
+	} {
+		runFixture(t, func(f *fixture) {
+			f.startMembers(2)
+			f.emptyBucket(tailURL)
+			f.buckets[tailURL].Set(key, body)
+			f.sleep(time.Minute)
+			assert.Equal(t, []string{key}, f.buckets[tailURL].ListKeys(""))
+		})
+	}
+}
+
+func TestCommandReadsEntriesBeforeFailoverFromEitherBucket(t *testing.T) {
+	for name, isPassed := range map[string]bool{"failover after the boundary": true, "failover before the boundary": false} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				p := f.startMembers(2)[0]
+				f.replaceTail(spareURL)
+				for p.GetBoundary() == 0 {
+					f.sleep(100 * time.Millisecond)
+				}
+				boundary, mirroredCount := p.GetBoundary(), uint64(5)
+				if isPassed {
+					mirroredCount = boundary
+				}
+				f.createEntries(p, 1, mirroredCount)
+				f.advanceMembers(mirroredCount)
+				f.buckets[headURL].Set(logformat.FormatKey(mirroredCount+1), []byte("never copied"))
+				f.buckets[headURL].Outage = simstore.OutageRefuse
+				f.sleep(5 * time.Second)
+				f.buckets[headURL].Outage = simstore.OutageNone
+				f.createEntries(p, mirroredCount+1, boundary+1)
+				f.emptyBucket(tailURL)
+
+				reader := f.startProcess(RoleReader)
+				store := reader.config.Main
+				store.Store, store.Timeout = reader, 5*time.Second
+				body, err := store.ReadObject(f.ctx, logformat.FormatKey(5))
+				require.NoError(t, err)
+				assert.Equal(t, logformat.FormatKey(5), string(body))
+				if !isPassed {
+					_, err = store.ReadObject(f.ctx, logformat.FormatKey(6))
+					assert.ErrorIs(t, err, objectstore.ErrNotFound)
+				}
+				expected := slices.Compact(slices.Concat(listRange(1, mirroredCount), listRange(boundary, boundary+1)))
+				for _, limit := range []int{0, 2, 5} {
+					var positions []uint64
+					for page := f.listPositions(reader, 0, limit); len(page) > 0; page = f.listPositions(reader, page[len(page)-1], limit) {
+						positions = append(positions, page...)
+					}
+					assert.Equal(t, expected, positions, "limit %d", limit)
+				}
+			})
+		})
+	}
+}
+
+// TestStatusIsCompleteOnlyOnceWithdrawnBucketIsOutOfUse reverts a replacement at each moment of the members' proposal.
+func TestStatusIsCompleteOnlyOnceWithdrawnBucketIsOutOfUse(t *testing.T) {
+	for delay := 5 * time.Second; delay < 11*time.Second; delay += 50 * time.Millisecond {
+		runFixture(t, func(f *fixture) {
+			p := f.startMembers(1)[0]
+			f.replaceTail(spareURL)
+			f.sleep(delay)
+			f.replaceTail(tailURL)
+			for !f.readStatus().IsComplete() {
+				f.sleep(time.Second)
+				f.advanceMembers(p.GetBoundary())
+			}
+			boundary := f.readStatus().Boundary
+			f.sleep(10 * time.Second)
+			assert.Equal(t, boundary, p.GetBoundary(), "reverted after %v", delay)
+			assert.Equal(t, []string{headURL, tailURL}, p.GetStatus().ActiveURLs, "reverted after %v", delay)
+		})
+	}
+}
