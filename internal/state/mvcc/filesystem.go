@@ -35,6 +35,7 @@ const (
 //   - a failed write to anything but a table. The error is hidden from Pebble,
 //     which is safe because a failed store answers nothing and drops all further
 //     writes and removals, so the directory stays as after a crash;
+//   - a failed rename or listing late in Open, which would free the database's memory under the compactions that it has started;
 //   - a missing blob file or a damaged blob footer;
 //   - a damaged block in a blob file that is being rewritten, or in a table that is being compacted;
 //   - a read of such a file that fails transiently.
@@ -45,9 +46,12 @@ type engineFS struct {
 	// rewrite at a time.
 	rewriteInput atomic.Pointer[string]
 	inputs       compactionInputs
+	// hasCreatedFile is set once Open has read the directory, and may have started a compaction.
+	hasCreatedFile atomic.Bool
 }
 
 func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	f.hasCreatedFile.Store(true)
 	switch category {
 	case rewriteCategory:
 		f.validateRewriteInput()
@@ -68,6 +72,25 @@ func (f *engineFS) Create(name string, category vfs.DiskWriteCategory) (file vfs
 	}
 	buffer := bufio.NewWriterSize(file, f.store.limits.fileBufferBytes)
 	return &createdFile{File: file, store: f.store, buffer: buffer, hidesErrors: !isTable, isCancellable: isTable && category == compactionCategory}, nil
+}
+
+func (f *engineFS) Rename(oldName, newName string) error {
+	if f.store.Err() == nil {
+		_ = f.store.fail(f.FS.Rename(oldName, newName)) // See engineFS.
+	}
+	return nil
+}
+
+func (f *engineFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if err != nil && f.hasCreatedFile.Load() {
+		_ = f.store.fail(err) // See engineFS. Pebble only looks for obsolete files.
+		return nil, nil
+	}
+	if f.store.options.Partial != nil {
+		names = slices.DeleteFunc(names, func(name string) bool { return name == PartialMarkerName })
+	}
+	return names, err
 }
 
 func (f *engineFS) MkdirAll(path string, mode os.FileMode) error {

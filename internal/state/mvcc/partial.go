@@ -3,7 +3,6 @@ package mvcc
 import (
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // PartialMarkerName is the file that marks a directory whose blob files have holes. Pebble
@@ -29,6 +28,8 @@ const (
 	FetchForWriter FetchPriority = iota
 	// FetchAhead is for what the writer will probably need.
 	FetchAhead
+	// FetchForProposal is for what the writer will need once a command is proposed. It may fail with ErrValueUnavailable.
+	FetchForProposal
 	// FetchForClient may fail with ErrValueUnavailable.
 	FetchForClient
 	// FetchInBackground only changes the order of the download.
@@ -48,7 +49,7 @@ type PartialFiles interface {
 	IsLocal(extent Extent) bool
 	// StartFetch does not block, and may do nothing.
 	StartFetch(extent Extent, priority FetchPriority)
-	// Fetch returns nil once extent is local, ErrValueUnavailable only with FetchForClient, or ErrDownloadStopped.
+	// Fetch returns nil once extent is local, ErrValueUnavailable except with FetchForWriter, or ErrDownloadStopped.
 	Fetch(extent Extent, priority FetchPriority) error
 	// ForgetFile precedes the removal of a file.
 	ForgetFile(name string)
@@ -66,14 +67,6 @@ func (o Options) checkMarker() error {
 		return ErrPartial
 	}
 	return nil
-}
-
-func (f *engineFS) List(directory string) ([]string, error) {
-	names, err := f.FS.List(directory)
-	if f.store.options.Partial != nil {
-		names = slices.DeleteFunc(names, func(name string) bool { return name == PartialMarkerName })
-	}
-	return names, err
 }
 
 // getTargetGarbageRatio turns blob rewrites off while they would read holes.

@@ -113,6 +113,8 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 		if !errors.Is(err, ErrUnknownFormat) {
 			err = s.fail(err)
 		}
+		s.cancelsCompactions.Store(true)
+		s.blobs.closeFiles(func(string) bool { return true })
 		return nil, errors.Join(fmt.Errorf("open %s: %w", options.Directory, err), s.database.Close())
 	}
 	if !options.ReadOnly && !options.Deterministic {
@@ -124,6 +126,9 @@ func openWithLimits(options Options, limits *limits) (*Store, error) {
 }
 
 func (s *Store) recoverState() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
 	if err := errors.Join(s.checkBlobFilesExist(), s.checkSequenceNumber()); err != nil {
 		return err
 	}
