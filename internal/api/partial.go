@@ -24,8 +24,8 @@ func (r *asyncRead) prefetchValues() {
 	if request == nil || !store.IsPartial() || r.isSingleKey() && !store.MayFetchValue(request.Key, request.Revision) {
 		return
 	}
-	if _, err := r.server.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated); err == nil {
-		go r.server.state.PrefetchRange(proto.CloneOf(request)) // The call may end first.
+	if identity, err := r.server.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated); err == nil {
+		go r.server.state.PrefetchRange(identity, proto.CloneOf(request)) // The call may end first.
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	stageLimits
 	// stageResponseSize refuses a write that would take effect and then lose its response.
 	stageResponseSize
+	// stageValues fetches what apply will read on a member that still downloads its data.
+	stageValues
 	// stageResponseShare reserves memory for the response.
 	stageResponseShare
 	stageProposal
@@ -49,6 +51,8 @@ func (w *asyncWrite) enterStage(stage writeStage) (mustWait bool) {
 	case stageResponseSize:
 		w.annotateProposal()
 		return isFirstVisit && w.needsResponseCheck()
+	case stageValues:
+		return w.server.state.MayFetchValues(&w.proposal)
 	default:
 		return w.needsResponseShare()
 	}
@@ -65,6 +69,8 @@ func (w *asyncWrite) waitAndAdvance(stage writeStage) {
 		err = w.refuseUnlessRetry()
 	case stageResponseSize:
 		err = w.confirmResponseSize()
+	case stageValues:
+		err = convertFetchRefusal(w.server.state.FetchValues(&w.proposal))
 	default:
 		err = w.reserveResponseShare()
 	}

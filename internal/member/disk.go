@@ -43,6 +43,7 @@ var (
 // diskState is the latest assessment of this member's disk. Apply never reads it.
 type diskState struct {
 	isShort, isCritical atomic.Bool
+	unallocatedBytes    atomic.Int64
 }
 
 // getDiskReserve returns the free space below which a disk is short. It allows
@@ -56,7 +57,8 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 	ticker := time.NewTicker(diskSampleInterval)
 	defer ticker.Stop()
 	m.registry.SetDiskShort(m.disk.isShort.Load())
-	var databaseBytes int64
+	// unallocatedBytes is what the rest of a download will take. It outlasts a generation, as the partial database does.
+	var databaseBytes, unallocatedBytes int64
 	var sampledAt time.Time
 	for ; ctx.Err() == nil; <-ticker.C {
 		g := m.current.Load()
@@ -68,12 +70,16 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		if err != nil || usage.TotalBytes == 0 {
 			continue // The database reports a directory that fails.
 		}
-		availableBytes, reserveBytes := int64(usage.AvailBytes), getDiskReserve(int64(usage.TotalBytes), databaseBytes)
+		if g != nil {
+			unallocatedBytes = g.GetDownloadProgress().UnallocatedBytes
+		}
+		availableBytes, reserveBytes := int64(usage.AvailBytes)-unallocatedBytes, getDiskReserve(int64(usage.TotalBytes), databaseBytes)
 		// A shortage ends only well above the reserve, also after a restart, so that it does not flap.
 		wasShort := m.disk.isShort.Load()
 		isShort := availableBytes < reserveBytes || (wasShort || g != nil && g.State().HasDiskAlarm()) && availableBytes < reserveBytes*5/4
 		m.disk.isCritical.Store(availableBytes < reserveBytes/2)
 		m.disk.isShort.Store(isShort)
+		m.disk.unallocatedBytes.Store(unallocatedBytes)
 		if hasReleasedReplaced {
 			g.isDiskAssessed.Store(true)
 		}
@@ -82,7 +88,7 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		}
 		m.registry.SetDiskShort(isShort)
 		if isShort {
-			m.logger.Warn("the disk is short of space", "data_dir", m.config.DataDirectory, "available_bytes", availableBytes, "reserve_bytes", reserveBytes)
+			m.logger.Warn("the disk is short of space", "data_dir", m.config.DataDirectory, "available_bytes", availableBytes, "download_bytes", unallocatedBytes, "reserve_bytes", reserveBytes)
 			if advice := datadir.DescribeKeptDatabases(vfs.Default, m.config.DataDirectory); advice != "" {
 				m.logger.Warn("an earlier database takes up disk space", "advice", advice)
 			}
@@ -101,7 +107,7 @@ func (m *member) reportNeededDiskSpace() {
 	if err != nil || !m.disk.isShort.Load() {
 		return
 	}
-	usedBytes := int64(usage.TotalBytes - usage.AvailBytes)
+	usedBytes := int64(usage.TotalBytes-usage.AvailBytes) + m.disk.unallocatedBytes.Load()
 	m.logger.Error("the file system of --data-dir is too small; enlarge it, or move the directory",
 		"size_mib", usage.TotalBytes>>20, "needed_size_mib", (usedBytes+getDiskReserve(math.MaxInt64, usedBytes)*5/4)>>20)
 }

@@ -78,10 +78,14 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 	var peers peerSpaceTracker
 	commitEmptyEntry := func() error { return g.commitEmptyEntry(ctx) }
 	for sleep(ctx, diskSampleInterval) {
+		if m.registry.IsStandby() {
+			continue // Its space is of no use to clients yet.
+		}
 		if time.Since(sampledAt) >= absenceTimeout {
 			pastPosition, recentPosition, sampledAt = recentPosition, g.State().Position(), time.Now()
 		}
-		isAssessed := g.isDiskAssessed.Load() // runDiskMonitor stores it after isShort.
+		// runDiskMonitor stores isDiskAssessed after isShort. No space comes back before a download ends, and puts must not take what that needs.
+		isAssessed := g.isDiskAssessed.Load() || g.State().Store().IsPartial()
 		needsAlarm := m.disk.isShort.Load()
 		if !needsAlarm {
 			recordInterval, peers = 0, peerSpaceTracker{}
@@ -116,13 +120,15 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 // member that has crashed stays live for longer than a disk takes to fill.
 func hasPeerWithSpace(records []registry.Record, ownID uint64, now time.Time, pastPosition uint64) bool {
 	return slices.ContainsFunc(records, func(record registry.Record) bool {
-		return record.ID != ownID && record.IsReady && record.IsLive(now) && record.AppliedPosition >= pastPosition && !record.IsDiskShort
+		return record.ID != ownID && record.IsReady && !record.IsStandby() && record.IsLive(now) && record.AppliedPosition >= pastPosition && !record.IsDiskShort
 	})
 }
 
-// runAlarmCompactions discards history under the alarm, whatever the retention.
+// runAlarmCompactions discards history under the alarm, whatever the retention. During a download, that would free nothing.
 func (m *member) runAlarmCompactions(ctx context.Context, g *generation) {
-	hasAlarm := func() bool { return g.State().HasDiskAlarm() && m.disk.isShort.Load() && g.Replica.IsStoreReachable() }
+	hasAlarm := func() bool {
+		return g.isDiskAssessed.Load() && g.State().HasDiskAlarm() && m.disk.isShort.Load() && g.Replica.IsStoreReachable()
+	}
 	var timer alarmTimer
 	for revision := int64(0); timer.sampleFor(ctx, compactionInterval, hasAlarm); revision = g.State().Revision() {
 		if !timer.isConfirmed(m.registry.GetRecords(), m.id) || !g.State().Settings().AutoCompaction || revision <= max(g.State().Store().CompactedRevision(), 0) {
@@ -156,7 +162,7 @@ func (m *member) runReclaims(ctx context.Context, g *generation) {
 	for delay := minReclaimInterval; sleep(ctx, delay); {
 		revision, chunkCount := store.GetCollectedRevision(), machine.CountResponseChunks()
 		peakChunkCount = max(peakChunkCount, chunkCount)
-		if !m.disk.isShort.Load() || revision <= reclaimedRevision && chunkCount == peakChunkCount {
+		if !m.disk.isShort.Load() || store.IsPartial() || revision <= reclaimedRevision && chunkCount == peakChunkCount {
 			delay = diskSampleInterval
 			continue
 		}

@@ -99,6 +99,11 @@ func (m *member) runGeneration(ctx context.Context) (err error) {
 	m.peers.setLog(g.Log())
 	defer m.peers.setLog(nil)
 	m.peers.listener.Store(m.listener)
+	if download := g.GetDownload(); download != nil {
+		download.SetPeers(renewalPeers{&m.peers, &g.lag})
+		m.peers.download.Store(download)
+		defer m.peers.download.Store(nil)
+	}
 
 	// The replica outlives ctx, so that it can finish the calls in flight.
 	replicaCtx, stopReplica := context.WithCancel(context.WithoutCancel(ctx))

@@ -11,6 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
 	"github.com/nilvane/tailrace/internal/log/peer"
+	"github.com/nilvane/tailrace/internal/replica/backfill"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -20,6 +21,8 @@ type peerLinks struct {
 	tagKey tagKeySharing
 	// listener gets the messages between the members' API servers.
 	listener atomic.Pointer[api.Listener]
+	// download is nil unless the current state was opened partial.
+	download atomic.Pointer[backfill.Download]
 	// receivedAt is the scheduler time of the last message.
 	receivedAt atomic.Int64
 
@@ -38,6 +41,10 @@ func (p *peerLinks) start(config peer.Config, onConnect func(memberID uint64)) (
 		} else if api.IsPeerMessage(message) {
 			if listener := p.listener.Load(); listener != nil {
 				listener.ReceivePeerMessage(memberID, message)
+			}
+		} else if backfill.IsPeerMessage(message) {
+			if download := p.download.Load(); download != nil {
+				download.ReceivePeerMessage(memberID, message)
 			}
 		} else if log := p.log.Load(); log != nil {
 			log.Receive(memberID, message)

@@ -59,7 +59,7 @@ func (g *generation) waitForStalledApply(ctx context.Context) bool {
 
 // standbyCensus counts the live members, as one with a partial state sees them.
 type standbyCensus struct {
-	// wholeCount members serve with all data, and busyCount of those have no room. otherCount is the rest, with this member.
+	// wholeCount members serve with all data and free disk space, and busyCount of those have no room. otherCount is the rest, with this member.
 	wholeCount, busyCount, otherCount int
 }
 
@@ -68,7 +68,7 @@ func takeStandbyCensus(records []registry.Record, ownID uint64, now time.Time) s
 	for _, record := range records {
 		switch {
 		case record.ID == ownID || !record.IsLive(now):
-		case !record.IsReady || record.IsLagging || record.RestoringCheckpointID != 0:
+		case !record.IsReady || record.IsLagging || record.IsDiskShort || record.RestoringCheckpointID != 0:
 			census.otherCount++
 		default:
 			if census.wholeCount++; record.Statistics[registry.LocalDelayStatistic] >= busyLocalDelay.Seconds() {

@@ -179,6 +179,9 @@ func (r *Replica) State() *state.Machine { return r.machine }
 // GetCommittedPosition returns the end of the log's gapless prefix, which apply may not have reached.
 func (r *Replica) GetCommittedPosition() uint64 { return r.log.Status().Committed }
 
+// GetDownload returns nil unless the state was opened partial.
+func (r *Replica) GetDownload() *backfill.Download { return r.recovery.GetDownload() }
+
 // GetDownloadProgress describes the download of a state that was opened partial.
 func (r *Replica) GetDownloadProgress() backfill.Progress { return r.recovery.GetDownloadProgress() }
 

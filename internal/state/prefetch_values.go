@@ -1,11 +1,19 @@
 package state
 
 import (
+	"bytes"
+	"cmp"
+	"math"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
+
+// maxClientPrefetchKeys bounds PrefetchRange. The read fetches ahead by itself from there.
+const maxClientPrefetchKeys = 256
 
 // PrefetchValues starts to fetch the values that a partial database needs to apply commands.
 // It does not wait for them. needsResults is Batch.NeedsResults.
@@ -13,87 +21,178 @@ func (m *Machine) PrefetchValues(commands []command.Command, needsResults bool) 
 	if len(commands) == 0 || !m.store.IsPartial() {
 		return
 	}
-	view, err := m.store.NewView()
-	if err != nil {
-		return
-	}
-	defer view.Close()
-	for index := range commands {
-		c := &commands[index]
-		p := valuePrefetcher{view: view, priority: mvcc.FetchAhead, needsResponse: needsResults || c.RequestID != ""}
-		p.prefetchPut(c.Put)
-		p.prefetchDeleteRange(c.DeleteRange)
-		p.prefetchTxn(c.Txn)
-	}
+	m.listValues(func(p *valuePrefetcher) {
+		for index := range commands {
+			p.prefetchCommand(&commands[index], needsResults)
+		}
+	}).StartFetches(mvcc.FetchAhead)
+}
+
+// MayFetchValues reports whether FetchValues may have to wait.
+func (m *Machine) MayFetchValues(c *command.Command) bool {
+	return m.store.IsPartial() && (c.Txn != nil || c.Put.GetIgnoreValue() || c.Put.GetPrevKv() || c.DeleteRange.GetPrevKv())
+}
+
+// FetchValues precedes the proposal of c on a partial database, and may return mvcc.ErrValueUnavailable.
+// Apply could not give up on a value, so all later writes and renewals would wait for it.
+func (m *Machine) FetchValues(c *command.Command) error {
+	return m.listValues(func(p *valuePrefetcher) { p.prefetchCommand(c, true) }).FetchValues(mvcc.FetchForProposal)
 }
 
 // PrefetchRange starts to fetch the values that a partial database needs to answer a client's request. It does not wait for them.
-func (m *Machine) PrefetchRange(request *pb.RangeRequest) {
+func (m *Machine) PrefetchRange(identity auth.Identity, request *pb.RangeRequest) {
+	m.listValues(func(p *valuePrefetcher) {
+		p.identity, p.needsResponse, p.responseWork = identity, true, work{keys: maxClientPrefetchKeys, bytes: maxStoredResponseBytes}
+		p.prefetchRange(request)
+	}).StartFetches(mvcc.FetchForClient)
+}
+
+func (m *Machine) listValues(add func(*valuePrefetcher)) *mvcc.FetchList {
+	p := &valuePrefetcher{permissions: m.Auth()}
 	if view, err := m.store.NewView(); err == nil {
 		defer view.Close()
-		valuePrefetcher{view: view, priority: mvcc.FetchForClient, needsResponse: true}.prefetchRange(request)
+		p.view = view
+		add(p)
 	}
+	return &p.list
 }
 
+// valuePrefetcher lists the remote values of requests, except those that their senders may not read.
 type valuePrefetcher struct {
-	priority      mvcc.FetchPriority
-	view          *mvcc.View
+	view        *mvcc.View
+	permissions *auth.State
+	list        mvcc.FetchList
+
+	// The remaining fields belong to one request.
+	identity      auth.Identity
 	needsResponse bool
+	// responseWork and compareWork are what apply would still read for the response and for range comparisons.
+	responseWork, compareWork work
 }
 
-func (p valuePrefetcher) prefetchPut(request *pb.PutRequest) {
-	if request.GetIgnoreValue() || p.needsResponse && request.GetPrevKv() {
-		p.view.PrefetchValues(mvcc.Query{Key: request.Key}, 0, p.priority)
-	}
+func (p *valuePrefetcher) prefetchCommand(c *command.Command, needsResults bool) {
+	p.identity, p.needsResponse = c.Identity, needsResults || c.RequestID != ""
+	const branchCount = 2
+	p.responseWork, p.compareWork = work{keys: branchCount * maxInlineKeys, bytes: branchCount * maxStoredResponseBytes}, maxCompareScan
+	p.prefetchPut(c.Put)
+	p.prefetchDeleteRange(c.DeleteRange)
+	p.prefetchTxn(c.Txn)
 }
 
-func (p valuePrefetcher) prefetchDeleteRange(request *pb.DeleteRangeRequest) {
-	if p.needsResponse && request.GetPrevKv() {
-		p.view.PrefetchValues(mvcc.Query{Key: request.Key, End: request.RangeEnd}, 0, p.priority)
-	}
+func (p *valuePrefetcher) canRead(key, end []byte) bool {
+	return p.permissions.CheckRead(p.identity, key, end) == nil
 }
 
-func (p valuePrefetcher) prefetchRange(request *pb.RangeRequest) {
-	if request == nil || !p.needsResponse || request.CountOnly || request.KeysOnly && request.SortTarget != pb.RangeRequest_VALUE {
+// addValues takes up to limit keys, or all if that is 0, from remaining.
+func (p *valuePrefetcher) addValues(keys mvcc.Query, limit int64, remaining *work) {
+	if remaining.keys < 0 || remaining.bytes < 0 {
 		return
 	}
-	limit := request.Limit
-	if !command.IsKeyOrdered(request) || command.HasRevisionFilter(request) {
-		limit = 0 // Any key may be among the first.
-	}
-	p.view.PrefetchValues(newStoreQuery(request), limit, p.priority)
+	limit = cmp.Or(max(limit, 0), math.MaxInt64)
+	p.view.AddValues(&p.list, keys, func(valueSize int64) bool {
+		limit, remaining.keys, remaining.bytes = limit-1, remaining.keys-1, remaining.bytes-valueSize
+		return limit > 0 && remaining.keys >= 0 && remaining.bytes >= 0
+	})
 }
 
-// prefetchTxn skips the branch that the present state rules out. If that changes before apply, the
-// compared key has been written, so the value that a failed compare-and-swap reads is local.
-func (p valuePrefetcher) prefetchTxn(request *pb.TxnRequest) {
+func (p *valuePrefetcher) prefetchPut(request *pb.PutRequest) {
+	switch {
+	case request.GetIgnoreValue() && p.permissions.CheckWrite(p.identity, request.Key, nil) == nil:
+		p.addValues(mvcc.Query{Key: request.Key}, 1, new(work))
+	case request.GetPrevKv() && p.needsResponse && p.canRead(request.Key, nil):
+		p.addValues(mvcc.Query{Key: request.Key}, 1, &p.responseWork)
+	}
+}
+
+func (p *valuePrefetcher) prefetchDeleteRange(request *pb.DeleteRangeRequest) {
+	if p.needsResponse && request.GetPrevKv() && p.canRead(request.Key, request.RangeEnd) {
+		p.addValues(mvcc.Query{Key: request.Key, End: request.RangeEnd}, 0, &p.responseWork)
+	}
+}
+
+func (p *valuePrefetcher) prefetchRange(request *pb.RangeRequest) {
+	if request == nil || !p.needsResponse || request.CountOnly || request.KeysOnly && request.SortTarget != pb.RangeRequest_VALUE || !p.canRead(request.Key, request.RangeEnd) {
+		return
+	}
+	switch keys := newStoreQuery(request); {
+	case command.IsKeyOrdered(request) && !command.HasRevisionFilter(request):
+		p.addValues(keys, request.Limit, &p.responseWork)
+	case request.SortTarget == pb.RangeRequest_VALUE || request.Limit <= 0:
+		p.addValues(keys, 0, &p.responseWork)
+	default:
+		p.prefetchSorted(request)
+	}
+}
+
+// prefetchSorted sorts without the values, because a read needs only those of the first request.Limit keys.
+func (p *valuePrefetcher) prefetchSorted(request *pb.RangeRequest) {
+	q := query{reader: p.view, budget: responseBudget{limit: math.MaxInt64, keyLimit: p.responseWork.keys}}
+	var response pb.RangeResponse
+	err := q.collectSorted(&pb.RangeRequest{
+		Key: request.Key, RangeEnd: request.RangeEnd, Revision: request.Revision, Limit: request.Limit, SortOrder: request.SortOrder, SortTarget: request.SortTarget, KeysOnly: true,
+		MinModRevision: request.MinModRevision, MaxModRevision: request.MaxModRevision, MinCreateRevision: request.MinCreateRevision, MaxCreateRevision: request.MaxCreateRevision,
+	}, &response)
+	if p.responseWork.keys -= q.budget.keyCount; err != nil || q.budget.isExceeded() {
+		return
+	}
+	for _, keyValue := range response.Kvs {
+		p.addValues(mvcc.Query{Key: keyValue.Key, Revision: request.Revision}, 1, &p.responseWork)
+	}
+}
+
+func (p *valuePrefetcher) prefetchTxn(request *pb.TxnRequest) {
 	if request == nil {
 		return
 	}
-	maySucceed, mayFail := true, false
 	for _, compare := range request.Compare {
-		if needsValue(compare) {
-			p.view.PrefetchValues(mvcc.Query{Key: compare.Key, End: compare.RangeEnd}, 0, p.priority)
+		if !p.canRead(compare.Key, compare.RangeEnd) {
+			return
 		}
-		if needsValue(compare) || len(compare.RangeEnd) != 0 || !p.needsResponse {
-			mayFail = true
-		} else if current, err := p.view.Get(compare.Key, true); err != nil || !matchCompare(compare, current) {
-			maySucceed, mayFail = false, true
+		if needsValue(compare) && len(compare.RangeEnd) == 0 {
+			p.addValues(mvcc.Query{Key: compare.Key}, 1, new(work))
+		} else if needsValue(compare) {
+			p.addValues(mvcc.Query{Key: compare.Key, End: compare.RangeEnd}, 0, &p.compareWork)
 		}
 	}
-	if maySucceed {
-		p.prefetchBranch(request.Success)
+	var successKey, failureKey []byte
+	if key, holds := p.predictCompare(request); holds {
+		failureKey = key
+	} else {
+		successKey = key
 	}
-	if mayFail {
-		p.prefetchBranch(request.Failure)
+	p.prefetchBranch(request.Success, successKey)
+	if len(request.Compare) > 0 {
+		p.prefetchBranch(request.Failure, failureKey)
 	}
 }
 
-func (p valuePrefetcher) prefetchBranch(operations []*pb.RequestOp) {
+// predictCompare returns the key of a transaction's only comparison and its present result, or a nil key.
+// The other branch runs only after a write of that key, so the value that a failed compare-and-swap reads is local.
+func (p *valuePrefetcher) predictCompare(request *pb.TxnRequest) (key []byte, holds bool) {
+	if !p.needsResponse || len(request.Compare) != 1 || needsValue(request.Compare[0]) || len(request.Compare[0].RangeEnd) != 0 {
+		return nil, false
+	}
+	compare := request.Compare[0]
+	current, err := p.view.Get(compare.Key, true)
+	if err != nil {
+		return nil, false
+	}
+	return compare.Key, matchCompare(compare, current)
+}
+
+// prefetchBranch skips the operations on the newest version of writtenKey, unless that is nil.
+func (p *valuePrefetcher) prefetchBranch(operations []*pb.RequestOp, writtenKey []byte) {
+	isWritten := func(key, end []byte) bool { return writtenKey != nil && len(end) == 0 && bytes.Equal(key, writtenKey) }
 	for _, operation := range operations {
-		p.prefetchRange(operation.GetRequestRange())
-		p.prefetchPut(operation.GetRequestPut())
-		p.prefetchDeleteRange(operation.GetRequestDeleteRange())
+		if read := operation.GetRequestRange(); read.GetRevision() > 0 || !isWritten(read.GetKey(), read.GetRangeEnd()) {
+			p.prefetchRange(read)
+		}
+		if put := operation.GetRequestPut(); put.GetIgnoreValue() || !isWritten(put.GetKey(), nil) {
+			p.prefetchPut(put)
+		}
+		if deletion := operation.GetRequestDeleteRange(); !isWritten(deletion.GetKey(), deletion.GetRangeEnd()) {
+			p.prefetchDeleteRange(deletion)
+		}
 		p.prefetchTxn(operation.GetRequestTxn())
 	}
 }

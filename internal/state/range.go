@@ -187,7 +187,10 @@ func (q *query) collectSorted(request *pb.RangeRequest, response *pb.RangeRespon
 }
 
 func (q *query) loadValues(keyValues []*mvccpb.KeyValue, revision int64) error {
-	for _, keyValue := range keyValues {
+	for index, keyValue := range keyValues {
+		if index%maxClientPrefetchKeys == 0 {
+			q.reader.PrefetchVersions(keyValues[index:min(index+maxClientPrefetchKeys, len(keyValues))])
+		}
 		if !q.budget.examine(lookupCost) {
 			break
 		}

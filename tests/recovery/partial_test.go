@@ -198,24 +198,89 @@ func TestSingleReplacementServesEarlyOnlyWhenItIsNeeded(t *testing.T) {
 	f.finishDownloads(member)
 }
 
-func TestStopDoesNotWaitForUnavailableValue(t *testing.T) {
-	f := startPartialFixture(t, 1)
-	member := f.Members[0]
-	member.Wipe()
-	member.Start()
-	member.WaitReady()
-	f.failsRanges.Store(true)
-	client := member.NewClient()
+// newRemoteSwap compares several values, because the gateway does not hold the short last chunk of a file.
+func newRemoteSwap() *pb.TxnRequest {
 	swap := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("swapped")}}}}}
-	// One value may be local, because the gateway does not hold the short last chunk of a file.
 	for index := 0; index < largeValueCount; index += largeValueCount / 7 {
 		swap.Compare = append(swap.Compare, &pb.Compare{
 			Key: []byte(formatLargeKey(index)), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(newLargeValue(index))},
 		})
 	}
+	return swap
+}
+
+func TestUnavailableValueFailsOnlyItsOwnWrite(t *testing.T) {
+	f := startPartialFixture(t, 1)
+	member := f.Members[0]
+	member.Wipe()
+	member.Start()
+	member.WaitReady()
+	client := member.NewClient()
+	lease := testassert.RequireOK(client.Grant(t.Context(), 600))(t)
+	f.failsRanges.Store(true)
+	_, err := pb.NewKVClient(client.ActiveConnection()).Txn(t.Context(), newRemoteSwap())
+	require.ErrorContains(t, err, "still downloading")
+	testassert.RequireOK(client.Put(t.Context(), "unrelated", "value"))(t)
+	testassert.RequireOK(client.KeepAliveOnce(t.Context(), lease.ID))(t)
+	require.Empty(t, testassert.RequireOK(client.Get(t.Context(), "swapped"))(t).Kvs)
+
+	f.failsRanges.Store(false)
+	require.True(t, testassert.RequireOK(pb.NewKVClient(client.ActiveConnection()).Txn(t.Context(), newRemoteSwap()))(t).Succeeded)
+}
+
+// Each member has values that the other lacks when the store begins to fail.
+func TestPartialMembersGetUnavailableValuesFromEachOther(t *testing.T) {
+	f := startPartialFixture(t, 2)
+	for _, member := range f.Members {
+		member.Wipe()
+	}
+	for _, member := range f.Members {
+		member.Start()
+	}
+	f.WaitReady()
+	const valuesPerMember = 5
+	getIndex := func(memberIndex, offset int) int {
+		return (2*offset + memberIndex) * largeValueCount / (2 * valuesPerMember)
+	}
+	for memberIndex, member := range f.Members {
+		for offset := range valuesPerMember {
+			f.requireLargeValues(member, getIndex(memberIndex, offset), 1)
+		}
+	}
+	f.failsRanges.Store(true)
+	for memberIndex, member := range f.Members {
+		client := member.NewClient()
+		for offset := range valuesPerMember {
+			index := getIndex(memberIndex, offset)
+			isEqual := clientv3.Compare(clientv3.Value(formatLargeKey(index)), "=", newLargeValue(index))
+			require.True(t, testassert.RequireOK(client.Txn(t.Context()).If(isEqual).Then(clientv3.OpPut("swapped", "")).Commit())(t).Succeeded)
+		}
+	}
+	for _, member := range f.Members {
+		client := member.NewClient()
+		testassert.RequireOK(client.KeepAliveOnce(t.Context(), testassert.RequireOK(client.Grant(t.Context(), 600))(t).ID))(t)
+	}
+	require.Positive(t, f.failedRangeCount.Load())
+}
+
+func TestStopDoesNotWaitForUnavailableValue(t *testing.T) {
+	f := startPartialFixture(t, 3)
+	member, whole := f.Members[0], f.Members[2]
+	for _, wiped := range f.Members[:2] {
+		wiped.Wipe()
+	}
+	for _, wiped := range f.Members[:2] {
+		wiped.Start()
+	}
+	member.WaitReady()
+	f.Members[1].Kill()
+	f.failsRanges.Store(true)
+	client := member.NewClient()
+	testassert.RequireOK(client.Get(t.Context(), "swapped"))(t)
+	testassert.RequireOK(pb.NewKVClient(whole.NewClient().ActiveConnection()).Txn(t.Context(), newRemoteSwap()))(t)
 	var swaps errgroup.Group
 	swaps.Go(func() error {
-		_, err := pb.NewKVClient(client.ActiveConnection()).Txn(t.Context(), swap)
+		_, err := pb.NewKVClient(client.ActiveConnection()).Put(t.Context(), &pb.PutRequest{Key: []byte("later")})
 		return err
 	})
 	// The first GETs of all values fail at once, before apply waits for one.
@@ -229,6 +294,7 @@ func TestStopDoesNotWaitForUnavailableValue(t *testing.T) {
 	require.NotContains(t, member.ReadLog(), "level=ERROR")
 
 	f.failsRanges.Store(false)
+	f.holdsChunks.Store(false)
 	member.Start()
 	member.WaitReady()
 	require.Len(t, testassert.RequireOK(member.NewClient().Get(t.Context(), "swapped"))(t).Kvs, 1)

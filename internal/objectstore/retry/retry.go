@@ -51,6 +51,7 @@ type Store struct {
 // only labels warnings.
 func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
 	timeout, urgent := s.Timeout, newUrgentRequest(ctx)
+	share, ctx := takeWindowShare(ctx)
 	// Probes run beside the attempts: one that an outage swallows must not delay the next attempt.
 	var isProbeAnswered atomic.Bool
 	ctx, cancelProbes := s.Scheduler.WithCancel(ctx)
@@ -58,9 +59,14 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 	startTime := s.Scheduler.Now()
 	var err error
 	contextErr := backoff{initialBackoff, maximumBackoff}.repeatAttempts(ctx, s.Scheduler, func(attemptCount int) bool {
+		var transfer Transfer
+		if transfer, err = share.waitForRoom(ctx, attemptCount > 1); err != nil {
+			return true
+		}
 		if isProbeAnswered.Swap(false) {
 			timeout = min(2*timeout, maximumTimeoutFactor*s.Timeout)
 		}
+		timeout = min(transfer.ExtendTimeout(timeout), maximumTimeoutFactor*s.Timeout)
 		attemptTimeout := urgent.beginAttempt(timeout)
 		attemptContext, cancel := s.limitSharedAttempt(ctx, attemptTimeout, attemptCount == 1)
 		if attemptTimeout < timeout {
@@ -70,6 +76,7 @@ func (s Store) Do(ctx context.Context, key string, attempt func(ctx context.Cont
 		hasTimedOut := attemptContext.Err() != nil
 		cancel()
 		urgent.endAttempt(err, hasTimedOut)
+		transfer.Finish(err, hasTimedOut && ctx.Err() == nil)
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
 			return true
 		}

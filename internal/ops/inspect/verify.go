@@ -17,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
@@ -59,6 +60,7 @@ type verifier struct {
 	// machine is restored from the newest usable checkpoint, or empty.
 	machine     *state.Machine
 	intactFiles fileSet
+	logWindow   *retry.Window
 }
 
 // Verify reads every checkpoint and the log that a restore may need. To find the
@@ -69,6 +71,7 @@ func (b *Bucket) Verify(ctx context.Context, directory string) (Verification, er
 		v := &verifier{
 			Bucket: b, directory: filepath.Join(directory, "state"), cacheDirectory: filepath.Join(directory, "files"),
 			Verification: Verification{ClusterID: fmt.Sprintf("%x", b.Identity.ClusterID), Problems: []Problem{}, Move: b.describeMove()}, intactFiles: fileSet{},
+			logWindow: retry.NewWindow(b.Store.Scheduler),
 		}
 		err := v.run(ctx)
 		if v.machine != nil {
@@ -222,7 +225,7 @@ func (v *verifier) restoreCheckpoint(ctx context.Context, manifest checkpoint.Ma
 
 // readEntry reads a listed entry. It returns errCollected, or damage for an object that cannot be decoded.
 func (v *verifier) readEntry(ctx context.Context, position uint64) (entry logformat.Entry, damage, err error) {
-	object, err := v.LogStore.ReadEntry(ctx, position)
+	object, err := v.LogStore.ReadEntry(retry.WithWindow(ctx, v.logWindow, retry.UnknownObjectBytes), position)
 	if object.Kind == logstore.KindVacant || object.Kind == logstore.KindTombstone {
 		return entry, nil, errCollected
 	}

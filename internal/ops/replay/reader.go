@@ -10,6 +10,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -78,6 +79,7 @@ func (s *Source) ReadLog(ctx context.Context, positions iter.Seq[uint64], prepar
 	nextPosition, stop := iter.Pull(positions)
 	defer stop()
 	var pending []*group
+	window := retry.NewWindow(s.Store.Scheduler)
 	for length := maxGroupLength / 4; ; pending = pending[1:] {
 		for len(pending) < cmp.Or(s.Limits.PendingGroupCount, pendingGroupCount) {
 			added := newGroup(nextPosition, length)
@@ -87,7 +89,7 @@ func (s *Source) ReadLog(ctx context.Context, positions iter.Seq[uint64], prepar
 			pending = append(pending, added)
 			readers.Go(func() {
 				defer close(added.done)
-				added.err = s.readGroup(ctx, added.records, prepare)
+				added.err = s.readGroup(ctx, window, added.records, prepare)
 			})
 		}
 		if len(pending) == 0 {
@@ -129,10 +131,10 @@ func (g *group) getMeanBytes() int {
 	return int(size)/len(g.records) + 1
 }
 
-func (s *Source) readGroup(ctx context.Context, records []Record, prepare func(*Record)) error {
+func (s *Source) readGroup(ctx context.Context, window *retry.Window, records []Record, prepare func(*Record)) error {
 	err := scheduler.ForEach(ctx, s.Store.Scheduler, len(records), len(records), func(ctx context.Context, index int) error {
 		record := &records[index]
-		object, err := s.getFinalLogStore().ReadEntry(ctx, record.Position)
+		object, err := s.getFinalLogStore().ReadEntry(retry.WithWindow(ctx, window, retry.UnknownObjectBytes), record.Position)
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,7 @@ const (
 	// 5,500 for a prefix, and the log takes up to 1,500 at the default --put-budget.
 	clusterRequestRate = 3800
 	burstDuration      = 100 * time.Millisecond
-	// In each adjustmentInterval, throttling halves the rate, and its absence restores recoveryStep of the member's share.
+	// In each adjustmentInterval, the rate loses the fraction of the requests that were throttled, at most half, and gains recoveryStep of the member's share.
 	adjustmentInterval = 250 * time.Millisecond
 	recoveryStep       = 1.0 / 64
 )
@@ -19,7 +19,8 @@ type requestBudget struct {
 	rate, usableFraction   float64
 	tokens                 float64
 	refilledAt, adjustedAt time.Duration
-	wasThrottled           bool
+	// startedCount and throttledCount count the requests since adjustedAt.
+	startedCount, throttledCount int
 }
 
 func newRequestBudget(now time.Duration, countOtherDownloads func() int) requestBudget {
@@ -29,12 +30,10 @@ func newRequestBudget(now time.Duration, countOtherDownloads func() int) request
 }
 
 func (b *requestBudget) adjustRate(now time.Duration) {
-	if b.wasThrottled {
-		b.usableFraction = max(b.usableFraction/2, recoveryStep)
-	} else {
-		b.usableFraction = min(b.usableFraction+recoveryStep, 1)
-	}
-	b.rate, b.adjustedAt, b.wasThrottled = b.usableFraction*clusterRequestRate/float64(1+b.countOtherDownloads()), now, false
+	throttledFraction := min(float64(b.throttledCount)/float64(max(b.startedCount, 1)), 0.5)
+	b.usableFraction = min(b.usableFraction*(1-throttledFraction)+recoveryStep, 1)
+	b.rate, b.adjustedAt = b.usableFraction*clusterRequestRate/float64(1+b.countOtherDownloads()), now
+	b.startedCount, b.throttledCount = 0, 0
 }
 
 // takeToken returns 0 if a request may start, and otherwise the time until one may.
@@ -47,5 +46,6 @@ func (b *requestBudget) takeToken(now time.Duration) time.Duration {
 		return max(time.Duration((1-b.tokens)/b.rate*float64(time.Second)), time.Millisecond)
 	}
 	b.tokens--
+	b.startedCount++
 	return 0
 }

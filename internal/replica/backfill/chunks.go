@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -22,6 +23,16 @@ type chunkReference struct {
 	index int
 }
 
+// getFraction returns the size relative to a full chunk.
+func (c chunkReference) getFraction() float64 {
+	return float64(c.file.stored.GetChunk(c.index).Size) / float64(c.file.stored.ChunkSize)
+}
+
+// getWeight returns the chunk's part of a window, in eighths so that sums are exact.
+func (c chunkReference) getWeight() float64 {
+	return math.Ceil(c.getFraction()/minChunkWeight) * minChunkWeight
+}
+
 // chunkQueue orders the background download. Each chunk starts once, and is retried until it is local or proves unusable.
 type chunkQueue struct {
 	// urgent holds the chunks in which a ranged GET has failed, because only a whole chunk proves damage.
@@ -29,7 +40,7 @@ type chunkQueue struct {
 	urgent, early, remaining []chunkReference
 	isEnabled                bool
 	window                   chunkWindow
-	runningCount             int
+	runningWeight            float64
 	nextStartTime            time.Duration
 
 	remainingFileCount int
@@ -56,13 +67,19 @@ func appendChunks(chunks []chunkReference, file *partialFile, start, end int64) 
 }
 
 // findNext returns a chunk and the time until it may start, or scheduler.NoTimeout.
-func (q *chunkQueue) findNext(now time.Duration) (chunkReference, time.Duration) {
+// Unless fullSpeedBytes is 0, it replaces the window and the spacing, which leave room on the link for clients.
+func (q *chunkQueue) findNext(now time.Duration, fullSpeedBytes int64) (chunkReference, time.Duration) {
 	for _, chunks := range []*[]chunkReference{&q.urgent, &q.early, &q.remaining} {
 		for len(*chunks) > 0 && (*chunks)[0].file.isChunkStarted[(*chunks)[0].index] {
 			*chunks = (*chunks)[1:]
 		}
-		if len(*chunks) > 0 && float64(q.runningCount) < q.window.size && (q.isEnabled || chunks == &q.urgent) {
-			return (*chunks)[0], max(q.nextStartTime-now, 0)
+		if len(*chunks) == 0 {
+			continue
+		}
+		if next := (*chunks)[0]; q.runningWeight < min(float64(fullSpeedBytes)/float64(next.file.stored.ChunkSize), maxWindowChunks) {
+			return next, 0
+		} else if q.runningWeight < q.window.size && (q.isEnabled || chunks == &q.urgent) {
+			return next, max(q.nextStartTime-now, 0)
 		}
 	}
 	return chunkReference{}, scheduler.NoTimeout
@@ -70,8 +87,8 @@ func (q *chunkQueue) findNext(now time.Duration) (chunkReference, time.Duration)
 
 func (q *chunkQueue) markStarted(chunk chunkReference, now time.Duration) {
 	chunk.file.isChunkStarted[chunk.index] = true
-	q.runningCount++
-	q.nextStartTime = now + time.Duration(float64(q.window.getSpacing())*float64(chunk.file.stored.GetChunk(chunk.index).Size)/float64(chunk.file.stored.ChunkSize))
+	q.runningWeight += chunk.getWeight()
+	q.nextStartTime = now + time.Duration(float64(q.window.getSpacing())*chunk.getFraction())
 }
 
 // StartBackfill starts the download of all that no reader has asked for. Further calls do nothing.
@@ -84,7 +101,8 @@ func (d *Download) StartBackfill() {
 	}
 }
 
-func (d *Download) downloadChunk(chunk chunkReference) error {
+// downloadChunk takes no sample of a chunk at full speed, which has waited in a queue by design.
+func (d *Download) downloadChunk(chunk chunkReference, isAtFullSpeed bool) error {
 	file, object := chunk.file, chunk.file.stored.GetChunk(chunk.index)
 	needsRequest := !file.isForgotten.Load() && !file.hasChunkOnDisk(chunk.index)
 	var duration time.Duration
@@ -106,10 +124,10 @@ func (d *Download) downloadChunk(chunk chunkReference) error {
 	d.mutex.Lock()
 	if !needsRequest {
 		d.chunks.nextStartTime = d.config.Scheduler.Now()
-	} else if object.Size == file.stored.ChunkSize {
-		d.chunks.window.addSample(duration)
+	} else if !isAtFullSpeed {
+		d.chunks.window.addSample(duration, chunk.getFraction())
 	}
-	d.chunks.runningCount--
+	d.chunks.runningWeight -= chunk.getWeight()
 	d.chunks.remainingBytes -= object.Size
 	file.remainingChunkCount--
 	isLast := file.remainingChunkCount == 0
@@ -125,6 +143,7 @@ func (d *Download) finishFile(file *partialFile) error {
 	if err := d.config.markComplete(file); err != nil {
 		return err
 	}
+	file.releaseSpace()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.chunks.remainingFileCount--
@@ -134,6 +153,8 @@ func (d *Download) finishFile(file *partialFile) error {
 // Progress describes a download. The zero value stands for none.
 type Progress struct {
 	RemainingBytes int64
+	// UnallocatedBytes is the disk space that the holes will take.
+	UnallocatedBytes int64
 	// RemainingTime extrapolates the mean rate so far. It is 0 until that is known.
 	RemainingTime time.Duration
 	// RangeCount counts the ranged GETs, and RefusalCount the fetches that failed with mvcc.ErrValueUnavailable.
@@ -147,7 +168,10 @@ func (d *Download) GetProgress() Progress {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	q := &d.chunks
-	progress := Progress{RemainingBytes: q.remainingBytes, RangeCount: d.ranges.requestCount.Load(), RefusalCount: d.ranges.refusalCount.Load()}
+	progress := Progress{
+		RemainingBytes: q.remainingBytes, UnallocatedBytes: d.unallocatedBytes.Load(),
+		RangeCount: d.ranges.requestCount.Load(), RefusalCount: d.ranges.refusalCount.Load(),
+	}
 	if doneBytes := q.enabledBytes - q.remainingBytes; q.isEnabled && doneBytes > 0 {
 		progress.RemainingTime = time.Duration(float64(d.config.Scheduler.Now()-q.enabledAt) * float64(q.remainingBytes) / float64(doneBytes))
 	}

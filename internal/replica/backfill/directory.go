@@ -108,7 +108,7 @@ func (c Config) readMarker() (checkpoint.Manifest, error) {
 }
 
 // loadPartialFile returns nil if file needs no download.
-func (c Config) loadPartialFile(manifest checkpoint.Manifest, file checkpoint.File, sortedNames []string) (*partialFile, error) {
+func (c Config) loadPartialFile(manifest checkpoint.Manifest, file checkpoint.File, sortedNames []string, totalUnallocatedBytes *atomic.Int64) (*partialFile, error) {
 	stored, hasTable := manifest.FindUnitTable(file)
 	_, isComplete := slices.BinarySearch(sortedNames, stored.Name+completeSuffix)
 	// The database has removed a missing file, or else reports it.
@@ -123,7 +123,7 @@ func (c Config) loadPartialFile(manifest checkpoint.Manifest, file checkpoint.Fi
 	if err != nil {
 		return nil, fmt.Errorf("local copy of a unit table: %s", err.Error()) // The checkpoint is not damaged.
 	}
-	return newPartialFile(c.FS, c.getPath(file.Name), file, table)
+	return newPartialFile(c.FS, c.getPath(file.Name), file, table, totalUnallocatedBytes)
 }
 
 // markComplete makes the whole file durable, so that a restart does not verify it again.

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
@@ -40,12 +41,16 @@ type Download struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	isComplete atomic.Bool
+	// unallocatedBytes is the sum of partialFile.unallocatedBytes.
+	unallocatedBytes atomic.Int64
 
-	mutex   sync.Mutex
-	failure error
-	budget  requestBudget
-	ranges  rangeQueue
-	chunks  chunkQueue
+	mutex    sync.Mutex
+	failure  error
+	budget   requestBudget
+	ranges   rangeQueue
+	chunks   chunkQueue
+	stall    stallMeter
+	exchange peerExchange
 	// wasChunkLast makes chunks and ranges take turns when the budget is short, so that neither starves.
 	wasChunkLast bool
 }
@@ -68,7 +73,8 @@ func Open(ctx context.Context, config Config) (*Download, error) {
 		return nil, fmt.Errorf("continue the download in %s: %w", config.Directory, err)
 	}
 	d.budget, d.chunks.window = newRequestBudget(config.Scheduler.Now(), config.CountOtherDownloads), newChunkWindow()
-	d.ranges.requests = map[rangeKey]*rangeRequest{}
+	d.stall, d.ranges.requests = newStallMeter(d.chunks.remainingBytes), map[rangeKey]*rangeRequest{}
+	d.ranges.writerWindow, d.ranges.clientWindow = retry.NewWindow(config.Scheduler), retry.NewWindow(config.Scheduler)
 	d.ctx, d.cancel = config.Scheduler.WithCancel(ctx)
 	d.tasks, _ = scheduler.NewGroup(context.Background(), config.Scheduler)
 	d.startTask(d.runRequests)
@@ -83,7 +89,7 @@ func (d *Download) loadFiles() error {
 	}
 	slices.Sort(names)
 	for _, stored := range slices.Backward(d.manifest.Files) {
-		file, err := d.config.loadPartialFile(d.manifest, stored, names)
+		file, err := d.config.loadPartialFile(d.manifest, stored, names, &d.unallocatedBytes)
 		if err != nil {
 			return err
 		} else if file != nil {
@@ -163,10 +169,18 @@ func (d *Download) runRequests() error {
 func (d *Download) startRequests() (delay time.Duration, isFinished bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for d.chunks.remainingFileCount > 0 {
+	for _, response := range d.exchange.responses {
+		d.startTask(func() error { return d.storePeerResponse(response) })
+	}
+	for d.exchange.responses = nil; d.chunks.remainingFileCount > 0; {
 		now := d.config.Scheduler.Now()
-		request := d.ranges.findNext()
-		chunk, chunkDelay := d.chunks.findNext(now)
+		request, isLinkFull := d.ranges.findNext()
+		d.stall.observeWriter(now, d.ranges.writerCount > 0 && !isLinkFull)
+		var fullSpeedBytes int64
+		if d.stall.needsFullSpeed() && !isLinkFull {
+			fullSpeedBytes = max(d.config.Repository.GetDownloadLimit(), 1)
+		}
+		chunk, chunkDelay := d.chunks.findNext(now, fullSpeedBytes)
 		if request == nil && chunkDelay != 0 {
 			return chunkDelay, false
 		}
@@ -175,10 +189,10 @@ func (d *Download) startRequests() (delay time.Duration, isFinished bool) {
 		}
 		if d.wasChunkLast = chunkDelay == 0 && (request == nil || !d.wasChunkLast); d.wasChunkLast {
 			d.chunks.markStarted(chunk, now)
-			d.startTask(func() error { return d.downloadChunk(chunk) })
+			d.startTask(func() error { return d.downloadChunk(chunk, fullSpeedBytes > 0) })
 		} else {
-			d.ranges.markStarted(request)
-			d.startTask(func() error { return d.downloadRange(request) })
+			transfer := d.ranges.markStarted(request)
+			d.startTask(func() error { return d.downloadRange(request, transfer) })
 		}
 	}
 	return 0, true

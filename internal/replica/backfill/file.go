@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,6 +30,10 @@ type partialFile struct {
 	removalMutex sync.RWMutex
 	isForgotten  atomic.Bool
 
+	// unallocatedBytes is the size of the holes, as the file system reports it. It only falls, and totalUnallocatedBytes with it.
+	unallocatedBytes      atomic.Int64
+	totalUnallocatedBytes *atomic.Int64
+
 	// Download.mutex guards these.
 	isChunkStarted      []bool
 	remainingChunkCount int
@@ -43,13 +48,15 @@ func (s bitSet) add(index int64) { s[index/64].Or(1 << (index % 64)) }
 func (s bitSet) contains(index int64) bool { return s[index/64].Load()&(1<<(index%64)) != 0 }
 
 // newPartialFile writes the index of table to the file at path, which gives the file its size.
-func newPartialFile(fs vfs.FS, path string, stored checkpoint.File, table checkpoint.UnitTable) (*partialFile, error) {
+func newPartialFile(fs vfs.FS, path string, stored checkpoint.File, table checkpoint.UnitTable, totalUnallocatedBytes *atomic.Int64) (*partialFile, error) {
 	chunkCount := len(stored.Checksums)
 	f := &partialFile{
 		fs: fs, path: path, stored: stored, table: table, indexOffset: stored.Size - int64(len(table.Index)),
 		localUnits: newBitSet(table.CountUnits()), localChunks: newBitSet(chunkCount),
-		isChunkStarted: make([]bool, chunkCount), remainingChunkCount: chunkCount,
+		isChunkStarted: make([]bool, chunkCount), remainingChunkCount: chunkCount, totalUnallocatedBytes: totalUnallocatedBytes,
 	}
+	f.unallocatedBytes.Store(stored.Size)
+	totalUnallocatedBytes.Add(stored.Size)
 	f.table.Index = nil
 	return f, f.writeAt(table.Index, f.indexOffset)
 }
@@ -87,11 +94,38 @@ func (f *partialFile) forget() {
 	f.removalMutex.Lock()
 	defer f.removalMutex.Unlock()
 	f.isForgotten.Store(true)
+	f.releaseSpace()
+}
+
+// releaseSpace follows the last write. A file system that compresses never allocates the file's size.
+func (f *partialFile) releaseSpace() { f.lowerUnallocatedBytes(0) }
+
+func (f *partialFile) lowerUnallocatedBytes(byteCount int64) {
+	for previous := f.unallocatedBytes.Load(); byteCount < previous; previous = f.unallocatedBytes.Load() {
+		if f.unallocatedBytes.CompareAndSwap(previous, byteCount) {
+			f.totalUnallocatedBytes.Add(byteCount - previous)
+		}
+	}
+}
+
+// getAllocatedBytes returns the size of a file in memory, which has no holes.
+func getAllocatedBytes(info vfs.FileInfo) int64 {
+	const statBlockBytes = 512
+	if stat, isOnDisk := info.Sys().(*syscall.Stat_t); isOnDisk {
+		return stat.Blocks * statBlockBytes
+	}
+	return info.Size()
 }
 
 func (f *partialFile) writeAt(content []byte, offset int64) error {
 	return f.access(func(file vfs.File) error {
-		_, err := file.WriteAt(content, offset)
+		if _, err := file.WriteAt(content, offset); err != nil {
+			return err
+		}
+		info, err := file.Stat()
+		if err == nil {
+			f.lowerUnallocatedBytes(max(f.stored.Size-getAllocatedBytes(info), 0))
+		}
 		return err
 	})
 }
@@ -109,8 +143,17 @@ func (f *partialFile) matchesUnits(content []byte, offset int64) bool {
 	return f.table.MatchesUnits(int(offset/f.table.UnitSize), content)
 }
 
+// storeUnits takes verified content.
+func (f *partialFile) storeUnits(content []byte, offset int64) error {
+	err := f.writeAt(content, offset)
+	if err == nil {
+		f.markUnitsLocal(offset, offset+int64(len(content)))
+	}
+	return err
+}
+
 func (f *partialFile) markUnitsLocal(start, end int64) {
-	for ; start < end; start += f.table.UnitSize {
+	for ; start < end && !f.isForgotten.Load(); start += f.table.UnitSize {
 		f.localUnits.add(start / f.table.UnitSize)
 	}
 }

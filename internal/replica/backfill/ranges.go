@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -8,26 +9,35 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 const (
 	maxRunningRanges     = 320
 	maxRunningRangeBytes = 32 << 20
+	// Other fetches leave the writer's this fraction of both limits.
+	writerReserveDivisor = 8
 	maxUnitsPerRange     = 256
-	// maxQueuedPrefetches bounds the memory of mvcc.FetchAhead.
+	// maxQueuedPrefetches bounds the memory of mvcc.FetchAhead and mvcc.FetchForProposal.
 	maxQueuedPrefetches = 64 << 10
 	// A client's fetch is refused at once if it would wait maxClientQueueDelay for the budget, because it holds a slot of admission.
 	maxClientQueueDelay = 500 * time.Millisecond
 	clientTimeout       = 3 * time.Second
 	maxClientAttempts   = 2
 	attemptTimeout      = 2 * time.Second
-	minRetryDelay       = 25 * time.Millisecond
-	maxRetryDoublings   = 5
+	// An attempt may also take latencyFactor times the store's latency, up to maxLatency.
+	maxLatency    = 4 * time.Second
+	latencyFactor = 3
+	// nominalRangeRate is the bytes a second that a first attempt allows for. Each failure halves it.
+	nominalRangeRate  = 1 << 20
+	minRetryDelay     = 25 * time.Millisecond
+	maxRetryDoublings = 5
 )
 
 var (
 	errNoResponse   = fmt.Errorf("the object store has not answered within %v", clientTimeout)
+	errNoRequest    = errors.New("the range needed no request")
 	errWrongContent = errors.New("the response of the object store does not match its checksum")
 )
 
@@ -40,9 +50,11 @@ type rangeKey struct {
 // rangeRequest is shared by all fetches of one rangeKey. It cannot fail once its priority is mvcc.FetchForWriter.
 type rangeRequest struct {
 	rangeKey
-	priority     mvcc.FetchPriority
-	isStarted    bool
-	failureCount int
+	priority              mvcc.FetchPriority
+	isStarted, isFinished bool
+	failureCount          int
+	// hasQueuedChunks is set once the range's chunks are in chunkQueue.urgent.
+	hasQueuedChunks bool
 	// err is set before finished opens.
 	err      error
 	finished scheduler.Latch
@@ -53,6 +65,7 @@ type rangeQueue struct {
 	requests map[rangeKey]*rangeRequest
 	// waiting is by priority. It may also hold requests that have started.
 	waiting                    [mvcc.FetchForClient + 1][]*rangeRequest
+	writerWindow, clientWindow *retry.Window
 	runningCount               int
 	runningBytes               int64
 	requestCount, refusalCount atomic.Int64
@@ -61,23 +74,49 @@ type rangeQueue struct {
 	writerActiveAt time.Duration
 }
 
-// findNext returns nil if no request may start.
-func (q *rangeQueue) findNext() *rangeRequest {
-	for priority, requests := range q.waiting {
-		for len(requests) > 0 && requests[0].isStarted {
-			requests = requests[1:]
-		}
-		if q.waiting[priority] = requests; len(requests) > 0 && q.runningCount < maxRunningRanges && q.runningBytes < maxRunningRangeBytes {
-			return requests[0]
-		}
+func (k rangeKey) getSize() int64 { return k.end - k.start }
+
+// getWindow keeps the fetches of clients from taking the room of those that apply needs.
+func (q *rangeQueue) getWindow(request *rangeRequest) *retry.Window {
+	if request.priority == mvcc.FetchForClient {
+		return q.clientWindow
 	}
-	return nil
+	return q.writerWindow
 }
 
-func (q *rangeQueue) markStarted(request *rangeRequest) {
+// findNext returns nil if no request may start. isLinkFull is set if the ranges leave the link no room for chunks.
+func (q *rangeQueue) findNext() (next *rangeRequest, isLinkFull bool) {
+	isLinkFull = q.runningBytes >= minBulkBytes
+	for priority, requests := range q.waiting {
+		for len(requests) > 0 && !requests[0].isWaiting(mvcc.FetchPriority(priority)) {
+			requests = requests[1:]
+		}
+		if q.waiting[priority] = requests; len(requests) == 0 {
+			continue
+		}
+		if !q.getWindow(requests[0]).HasRoom(requests[0].getSize()) {
+			return nil, true
+		}
+		maxCount, maxBytes := maxRunningRanges, int64(maxRunningRangeBytes)
+		if requests[0].priority != mvcc.FetchForWriter {
+			maxCount, maxBytes = maxCount-maxCount/writerReserveDivisor, maxBytes-maxBytes/writerReserveDivisor
+		}
+		if q.runningCount < maxCount && q.runningBytes < maxBytes {
+			return requests[0], isLinkFull
+		}
+	}
+	return nil, isLinkFull
+}
+
+func (r *rangeRequest) isWaiting(priority mvcc.FetchPriority) bool {
+	return !r.isStarted && !r.isFinished && r.priority == priority
+}
+
+func (q *rangeQueue) markStarted(request *rangeRequest) retry.Transfer {
 	request.isStarted = true
 	q.runningCount++
-	q.runningBytes += request.end - request.start
+	q.runningBytes += request.getSize()
+	return q.getWindow(request).StartTransfer(request.getSize())
 }
 
 func (q *rangeQueue) enqueue(request *rangeRequest) {
@@ -101,20 +140,18 @@ func (d *Download) Fetch(extent mvcc.Extent, priority mvcc.FetchPriority) error 
 		return nil
 	}
 	ctx := d.ctx
-	if priority == mvcc.FetchForClient {
+	if priority == mvcc.FetchForWriter {
+		d.countWriters(1)
+		defer d.countWriters(-1)
+	} else {
 		limited, cancel := d.config.Scheduler.WithTimeout(ctx, clientTimeout)
 		defer cancel()
 		ctx = limited
-	} else {
-		priority = mvcc.FetchForWriter
-		d.countWriters(1)
-		defer d.countWriters(-1)
 	}
-	requests, err := d.requestExtent(extent, priority)
-	for index := 0; index < len(requests) && err == nil; index++ {
-		if err = errNoResponse; requests[index].finished.Wait(ctx) == nil {
-			err = requests[index].err
-		}
+	err := d.waitForExtent(ctx, extent, priority)
+	// A write is harder for its client to repeat than a read, so it uses all of its time.
+	for priority == mvcc.FetchForProposal && err != nil && ctx.Err() == nil && !errors.Is(err, mvcc.ErrFetchBudgetExceeded) {
+		err = d.waitForExtent(ctx, extent, priority)
 	}
 	if d.IsLocal(extent) {
 		return nil
@@ -133,7 +170,24 @@ func (d *Download) Fetch(extent mvcc.Extent, priority mvcc.FetchPriority) error 
 	return fmt.Errorf("%w: %s; retry, or use another member", mvcc.ErrValueUnavailable, err.Error())
 }
 
+func (d *Download) waitForExtent(ctx context.Context, extent mvcc.Extent, priority mvcc.FetchPriority) error {
+	requests, err := d.requestExtent(extent, priority)
+	for index := 0; index < len(requests) && err == nil; index++ {
+		if priority == mvcc.FetchForWriter {
+			err = d.waitForWriterRequest(ctx, requests[index])
+		} else {
+			err = requests[index].finished.Wait(ctx)
+		}
+		if err != nil {
+			return errNoResponse
+		}
+		err = requests[index].err
+	}
+	return err
+}
+
 func (d *Download) countWriters(change int) {
+	defer d.wakeup.Notify()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.ranges.writerCount, d.ranges.writerActiveAt = d.ranges.writerCount+change, d.config.Scheduler.Now()
@@ -177,67 +231,86 @@ func (d *Download) requestExtent(extent mvcc.Extent, priority mvcc.FetchPriority
 
 func (d *Download) isQueueFull(priority mvcc.FetchPriority) bool {
 	waitingCount := len(d.ranges.requests) - d.ranges.runningCount
-	return priority == mvcc.FetchAhead && waitingCount >= maxQueuedPrefetches ||
+	return (priority == mvcc.FetchAhead || priority == mvcc.FetchForProposal) && waitingCount >= maxQueuedPrefetches ||
 		priority == mvcc.FetchForClient && float64(waitingCount) >= d.budget.rate*maxClientQueueDelay.Seconds()
 }
 
 // downloadRange makes one attempt. It returns only errors of the local disk.
-func (d *Download) downloadRange(request *rangeRequest) error {
-	storeErr, diskErr := d.fillRange(request.rangeKey)
+func (d *Download) downloadRange(request *rangeRequest, transfer retry.Transfer) error {
+	storeErr, diskErr := d.fillRange(request, transfer)
 	if diskErr != nil {
 		return diskErr
 	}
+	isThrottled := errors.Is(storeErr, objectstore.ErrThrottled)
+	d.mutex.Lock()
+	d.ranges.runningCount--
+	d.ranges.runningBytes -= request.getSize()
+	if isThrottled {
+		d.budget.throttledCount++
+	} else if storeErr != nil && !request.hasQueuedChunks {
+		request.hasQueuedChunks, d.chunks.urgent = true, appendChunks(d.chunks.urgent, request.file, request.start, request.end)
+	}
+	retryDelay := minRetryDelay << min(request.failureCount, maxRetryDoublings)
 	if storeErr != nil {
-		d.mutex.Lock()
-		d.budget.wasThrottled = d.budget.wasThrottled || errors.Is(storeErr, objectstore.ErrThrottled)
-		if request.failureCount == 0 {
-			d.chunks.urgent = appendChunks(d.chunks.urgent, request.file, request.start, request.end)
-		}
-		d.mutex.Unlock()
-		if err := d.config.Scheduler.Sleep(d.ctx, minRetryDelay<<min(request.failureCount, maxRetryDoublings)); err != nil {
+		request.failureCount++
+	}
+	d.mutex.Unlock()
+	if storeErr != nil {
+		d.wakeup.Notify()
+		if err := d.config.Scheduler.Sleep(d.ctx, retryDelay); err != nil {
 			return err
 		}
-		request.failureCount++
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.ranges.runningCount--
-	d.ranges.runningBytes -= request.end - request.start
 	// Only the writer's own request is repeated for ever. A prefetch that fails is requested again when it is needed.
 	if storeErr != nil && (request.priority == mvcc.FetchForWriter || request.failureCount < maxClientAttempts) {
 		request.isStarted = false
 		d.ranges.enqueue(request)
 		return nil
 	}
-	delete(d.ranges.requests, request.rangeKey)
-	request.err = storeErr
-	request.finished.Open()
+	d.ranges.finishRequest(request, storeErr)
 	return nil
 }
 
-func (d *Download) fillRange(key rangeKey) (storeErr, diskErr error) {
-	file := key.file
+// finishRequest does nothing if a peer has been faster.
+func (q *rangeQueue) finishRequest(request *rangeRequest, err error) {
+	if !request.isFinished {
+		delete(q.requests, request.rangeKey)
+		request.isFinished, request.err = true, err
+		request.finished.Open()
+	}
+}
+
+// getAttemptTimeout grows only with the size, so that an outage leaves the timeout of a small range short.
+func (d *Download) getAttemptTimeout(request *rangeRequest) time.Duration {
+	transferTime := time.Duration(request.getSize()) * time.Second / nominalRangeRate << min(request.failureCount, maxRetryDoublings)
+	return max(attemptTimeout, latencyFactor*min(d.config.Repository.GetStoreLatency(), maxLatency)) + transferTime
+}
+
+// fillRange finishes transfer.
+func (d *Download) fillRange(request *rangeRequest, transfer retry.Transfer) (storeErr, diskErr error) {
+	key, file := request.rangeKey, request.file
+	transferErr, hasTimedOut := errNoRequest, false
+	defer func() { transfer.Finish(transferErr, hasTimedOut) }()
 	if file.isLocal(key.start, key.end) || file.isForgotten.Load() {
 		return nil, nil
 	}
-	content := make([]byte, key.end-key.start)
+	content := make([]byte, key.getSize())
 	// An earlier process may have written the units.
 	if file.readAt(content, key.start) != nil || !file.matchesUnits(content, key.start) {
-		ctx, cancel := d.config.Scheduler.WithTimeout(d.ctx, attemptTimeout)
+		ctx, cancel := d.config.Scheduler.WithTimeout(d.ctx, transfer.ExtendTimeout(d.getAttemptTimeout(request)))
 		defer cancel()
 		d.ranges.requestCount.Add(1)
-		if err := d.config.Repository.ReadUnverifiedRange(ctx, file.stored, key.start, content); err != nil {
-			return fmt.Errorf("the object store fails: %w", err), nil
+		transferErr = d.config.Repository.ReadUnverifiedRange(ctx, file.stored, key.start, content)
+		if hasTimedOut = ctx.Err() != nil; transferErr != nil {
+			return fmt.Errorf("the object store fails: %w", transferErr), nil
 		}
 		if !file.matchesUnits(content, key.start) {
 			return errWrongContent, nil
 		}
-		if err := file.writeAt(content, key.start); err != nil {
-			return nil, err
-		}
+		return nil, file.storeUnits(content, key.start)
 	}
-	if !file.isForgotten.Load() {
-		file.markUnitsLocal(key.start, key.end)
-	}
+	file.markUnitsLocal(key.start, key.end)
 	return nil, nil
 }

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -11,43 +12,58 @@ const (
 	samplesPerRound = 16
 	// maxQueueDelay must exceed the variance of that minimum. At 10 ms, the download used half of a link of 125 MB/s.
 	maxQueueDelay = 30 * time.Millisecond
-	// baselineRounds is how long it takes to accept that the store has become slower.
+	// baselineRounds is how long the least latency is remembered.
 	baselineRounds = 256
+	// Durations are compared within a class of sizes, each half of the one before. The last class has all smaller ones.
+	sizeClassCount = 5
+	// minChunkWeight bounds the number of small chunks in flight.
+	minChunkWeight = 1.0 / 8
 )
 
 // chunkWindow sizes the chunks in flight so that they fill the link, but no queue stands on it.
+// A chunk's fraction is its size relative to a full chunk. A file's last chunk has less than 1.
 type chunkWindow struct {
-	// size is between 1 and maxWindowChunks. getSpacing realizes its fraction.
-	size        float64
-	hasMetQueue bool
+	// size is between 1 and maxWindowChunks. getSpacing realizes its fractional part.
+	size           float64
+	hasMetQueue    bool
+	classes        [sizeClassCount]sizeClass
+	medianDuration time.Duration
+}
+
+type sizeClass struct {
 	// durations holds this round's samples, and minimums the least sample of each recent round.
 	durations, minimums []time.Duration
-	medianDuration      time.Duration
 }
 
 func newChunkWindow() chunkWindow { return chunkWindow{size: 2} }
 
-// getSpacing returns the time between two starts. Chunks that start together would queue behind each other.
+// getSpacing returns the time between two starts of full chunks. Chunks that start together would queue behind each other.
 func (w *chunkWindow) getSpacing() time.Duration {
 	return time.Duration(float64(w.medianDuration) / w.size)
 }
 
-// addSample takes the duration of the GET of a chunk of full size.
-func (w *chunkWindow) addSample(duration time.Duration) {
-	if w.durations = append(w.durations, duration); len(w.durations) < samplesPerRound {
+// addSample takes the duration of the GET of a chunk.
+func (w *chunkWindow) addSample(duration time.Duration, fraction float64) {
+	classIndex := int(min(math.Ceil(-math.Log2(fraction)), sizeClassCount-1))
+	class := &w.classes[classIndex]
+	if class.durations = append(class.durations, duration); len(class.durations) < samplesPerRound {
 		return
 	}
-	slices.Sort(w.durations)
+	slices.Sort(class.durations)
 	// The median ignores the chunks that have waited out an outage.
-	w.medianDuration = w.durations[samplesPerRound/2]
-	w.minimums = append(w.minimums[max(len(w.minimums)+1-baselineRounds, 0):], w.durations[0])
-	switch {
-	case w.durations[0] > slices.Min(w.minimums)+maxQueueDelay:
-		w.size, w.hasMetQueue = w.size*0.93, true
+	w.medianDuration = class.durations[samplesPerRound/2]
+	minimum := class.durations[0]
+	class.minimums, class.durations = append(class.minimums[max(len(class.minimums)+1-baselineRounds, 0):], minimum), class.durations[:0]
+	factor := 1.4
+	switch hasQueue := minimum > slices.Min(class.minimums)+maxQueueDelay; {
+	case hasQueue && w.size == 1:
+		// One chunk builds no queue, so the store has become slower.
+		class.minimums, w.hasMetQueue = []time.Duration{minimum}, false
+	case hasQueue:
+		factor, w.hasMetQueue = 0.93, true
 	case w.hasMetQueue:
-		w.size *= 1.04
-	default:
-		w.size *= 1.4
+		factor = 1.04
 	}
-	w.size, w.durations = min(max(w.size, 1), maxWindowChunks), w.durations[:0]
+	// Rounds of small chunks are more frequent, so each counts less.
+	w.size = min(max(w.size*math.Pow(factor, max(fraction, minChunkWeight)), 1), maxWindowChunks)
 }

@@ -34,7 +34,7 @@ func TestWindowFillsTheLinkWithoutStandingQueue(t *testing.T) {
 				for _, active := range sending {
 					backlogBytes += active.remainingBytes
 					if active.remainingBytes -= linkRate * step.Seconds() / float64(len(sending)); active.remainingBytes <= 0 {
-						window.addSample(now - active.startTime)
+						window.addSample(now-active.startTime, 1)
 						chunkCount++
 					}
 				}

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"context"
 	"slices"
+	"time"
 )
 
 // Encode returns the stored form of m.
@@ -22,6 +23,12 @@ func (f File) GetChunk(index int) Chunk {
 func (r *Repository) ReadChunk(ctx context.Context, file File, index int, consume func(chunk []byte) error) error {
 	return r.readChunk(ctx, file, index, consume)
 }
+
+// GetDownloadLimit returns the bytes of chunks that ReadChunk lets be in flight at present.
+func (r *Repository) GetDownloadLimit() int64 { return r.downloads.GetLimit() }
+
+// GetStoreLatency is objectstore.Clock.GetLatency.
+func (r *Repository) GetStoreLatency() time.Duration { return r.store.Clock.GetLatency() }
 
 // ReadUnverifiedRange fills buffer from offset of file, with one attempt for each chunk that it touches.
 func (r *Repository) ReadUnverifiedRange(ctx context.Context, file File, offset int64, buffer []byte) error {

@@ -61,6 +61,8 @@ type Repository struct {
 	clusterID uint64
 	buffers   sync.Pool
 	window    windowCache
+	// downloads and uploads limit the chunks in flight.
+	downloads, uploads *retry.Window
 }
 
 // NewRepository returns the repository of cluster clusterID.
@@ -69,6 +71,8 @@ func NewRepository(scheduler scheduler.Scheduler, store objectstore.Store, clock
 		store:     retry.Store{Scheduler: scheduler, Store: store, Clock: clock, Logger: logger, Timeout: requestTimeout},
 		clusterID: clusterID,
 		buffers:   sync.Pool{New: func() any { return new([]byte) }},
+		downloads: retry.NewWindow(scheduler),
+		uploads:   retry.NewWindow(scheduler),
 	}
 }
 
@@ -169,7 +173,7 @@ func (r *Repository) readChunk(ctx context.Context, file File, index int, consum
 	if consume == nil {
 		retryRead = r.store.Do // An upload has no fallback.
 	}
-	err := retryRead(ctx, key, func(ctx context.Context) (err error) {
+	err := retryRead(retry.WithWindow(ctx, r.downloads, length), key, func(ctx context.Context) (err error) {
 		if isFirstAttempt {
 			isFirstAttempt = false
 			err = r.store.Store.GetRange(ctx, key, 0, chunk)

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // A restarted author continues its pending checkpoint with a new snapshot, and
@@ -85,7 +86,7 @@ func (p *progressRecord) saveChanges(ctx context.Context, repository *Repository
 // createObject stores body at key, and fails if key has other content.
 func (r *Repository) createObject(ctx context.Context, key string, body []byte) (isBodyReusable bool, err error) {
 	isOccupied, attemptCount := false, 0
-	err = r.store.DoUnlessTooLarge(ctx, key, func(ctx context.Context) error {
+	err = r.store.DoUnlessTooLarge(retry.WithWindow(ctx, r.uploads, int64(len(body))), key, func(ctx context.Context) error {
 		attemptCount++
 		err := r.store.Store.Create(ctx, key, body)
 		if isOccupied = errors.Is(err, objectstore.ErrExists); isOccupied {
@@ -96,7 +97,7 @@ func (r *Repository) createObject(ctx context.Context, key string, body []byte) 
 	if err != nil || !isOccupied {
 		return err == nil && attemptCount == 1, err
 	}
-	existing, err := r.store.ReadObject(ctx, key)
+	existing, err := r.store.ReadObject(retry.WithWindow(ctx, r.downloads, int64(len(body))), key)
 	if err == nil && !slices.Equal(existing, body) {
 		err = fmt.Errorf("%s has other content from before a restart", key)
 	}

@@ -277,6 +277,9 @@ func (m *Manager) Run(ctx context.Context, replica Replica) error {
 	return group.Wait()
 }
 
+// GetDownload calls restore.Database.GetDownload.
+func (m *Manager) GetDownload() *backfill.Download { return m.database.GetDownload() }
+
 // GetDownloadProgress calls restore.Database.GetDownloadProgress.
 func (m *Manager) GetDownloadProgress() backfill.Progress { return m.database.GetDownloadProgress() }
 

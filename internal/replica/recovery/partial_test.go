@@ -157,7 +157,7 @@ func TestPartialStateFetchesTheValuesOfARangeTogether(t *testing.T) {
 
 func TestPrefetchedRangeNeedsNoFurtherRequest(t *testing.T) {
 	runPartialFixture(t, func(f *partialFixture) {
-		f.partial.replica.State().PrefetchRange(&pb.RangeRequest{Key: []byte("large-"), RangeEnd: []byte("large.")})
+		f.partial.replica.State().PrefetchRange(auth.Identity{}, &pb.RangeRequest{Key: []byte("large-"), RangeEnd: []byte("large.")})
 		f.sleepFor(maxParallelFetchTime)
 		require.GreaterOrEqual(f.t, f.partial.replica.GetDownloadProgress().RangeCount, int64(largeValueCount-1))
 		startTime := f.Now()

@@ -19,6 +19,13 @@ func (r *Registry) SetLagging(isLagging bool) {
 	}
 }
 
+// IsStandby is Progress.IsStandby of this member, and is also true just before its record becomes ready.
+func (r *Registry) IsStandby() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.progress.RestoringCheckpointID != 0 && !r.progress.IsServingEarly
+}
+
 // MarkServingEarly sets Progress.IsServingEarly. SetProgress clears it once the member is whole or no longer ready.
 func (r *Registry) MarkServingEarly() {
 	r.mutex.Lock()

@@ -13,7 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
-// maxBackfillDelay is how long the replay has the link to itself. One that needs many remote values ends only with the backfill.
+// maxBackfillDelay is how long the replay has the link to itself, unless it keeps waiting for remote values.
 const maxBackfillDelay = 10 * time.Second
 
 // openWithDownload opens a database. If it is partial, the caller must close the download too.
@@ -75,6 +75,9 @@ func (d *Database) recordSuspectChunk(download *backfill.Download) error {
 	return download.Err()
 }
 
+// GetDownload returns nil if the state was whole when it was opened.
+func (d *Database) GetDownload() *backfill.Download { return d.download }
+
 // GetDownloadProgress returns the zero value if the state was whole when it was opened.
 func (d *Database) GetDownloadProgress() backfill.Progress {
 	if d.download == nil {
@@ -105,6 +108,9 @@ func (d *Database) RunDownload(ctx context.Context, waitReady func(context.Conte
 		defer cancelWait()
 		_ = waitReady(replayContext) // The backfill starts in either case.
 		d.download.StartBackfill()
+		if waitReady(groupContext) == nil {
+			d.download.MarkCaughtUp()
+		}
 		return d.config.Scheduler.NewLatch().Wait(groupContext)
 	})
 	startTime, id := d.config.Scheduler.Now(), d.download.Manifest().ID

@@ -55,8 +55,8 @@ func (r *Replayer) replayFrom(ctx context.Context, base checkpoint.Manifest, pos
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, machine.Close()) }()
-	for machine.Position() < position {
-		entries, err := r.readEntries(ctx, machine.Position()+1, int(min(position-machine.Position(), replayWindow)))
+	for window := retry.NewWindow(r.config.Scheduler); machine.Position() < position; {
+		entries, err := r.readEntries(ctx, window, machine.Position()+1, int(min(position-machine.Position(), replayWindow)))
 		if err != nil {
 			return 0, err
 		}
@@ -69,10 +69,10 @@ func (r *Replayer) replayFrom(ctx context.Context, base checkpoint.Manifest, pos
 
 // readEntries reads committed entries without a pin: a segment that is still not
 // retired afterwards was never deleted, so its objects are the original ones.
-func (r *Replayer) readEntries(ctx context.Context, firstPosition uint64, count int) ([]state.Entry, error) {
+func (r *Replayer) readEntries(ctx context.Context, window *retry.Window, firstPosition uint64, count int) ([]state.Entry, error) {
 	entries := make([]state.Entry, count)
 	err := scheduler.ForEach(ctx, r.config.Scheduler, count, count, func(ctx context.Context, index int) error {
-		object, err := r.config.LogStore.ReadEntry(ctx, firstPosition+uint64(index))
+		object, err := r.config.LogStore.ReadEntry(retry.WithWindow(ctx, window, retry.UnknownObjectBytes), firstPosition+uint64(index))
 		if !object.IsDecoded() {
 			return cmp.Or(err, object.Cause)
 		}

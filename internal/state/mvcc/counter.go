@@ -41,17 +41,23 @@ type countChange struct {
 	slot *keyListSlot
 }
 
+// readSavedBuckets returns one empty bucket at revision 0 if no tree was saved.
+func readSavedBuckets(source rowSource) (revision int64, buckets []bucket, err error) {
+	data, found, err := readRow(source, []byte{tableBuckets})
+	if !found {
+		return 0, []bucket{{start: []byte{}}}, err
+	}
+	return decodeBuckets(data)
+}
+
 // loadCounter returns the counter as of state.
 func loadCounter(source rowSource, state committedState, limits *limits, keyLists *keyListCache) (*counter, error) {
 	c := &counter{countTree: newCountTree(nil), limits: limits, keyLists: keyLists}
-	buckets := []bucket{{start: []byte{}}}
-	data, found, err := readRow(source, []byte{tableBuckets})
-	if found {
-		c.savedRevision, buckets, err = decodeBuckets(data)
-	}
+	savedRevision, buckets, err := readSavedBuckets(source)
 	if err != nil {
 		return nil, err
 	}
+	c.savedRevision = savedRevision
 	c.replaceBuckets(keyRange{}, buckets)
 	// The tree is not exact yet, so the scans get one bucket that they never skip.
 	replay := reader{source: source, metadataSource: source, committedState: state, counts: (&countNode{bucket: bucket{bucketStats: bucketStats{count: 1}}}).updateSubtree()}

@@ -89,8 +89,9 @@ func scanChunks(source rowSource, start, end []byte, visit func(key []byte, even
 		return err
 	}
 	defer closeIterator(iterator, &err)
+	fetcher := chunkFetcher{source: source}
 	for valid := iterator.First(); valid; valid = iterator.Next() {
-		if err := fetchChunk(source, iterator); err != nil {
+		if err := fetcher.fetchChunk(iterator); err != nil {
 			return err
 		}
 		data, err := iterator.ValueAndErr()

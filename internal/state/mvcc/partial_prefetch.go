@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 // This file lets the readers of a partial database wait for many values at once, instead of one after another.
@@ -15,10 +16,10 @@ const (
 	// The keys that a scan fetches ahead double from minReadAheadKeys, because its limit is unknown here.
 	minReadAheadKeys = 10
 	maxReadAheadKeys = 160
-	// maxPrefetchedKeys bounds PrefetchValues for one range.
-	maxPrefetchedKeys = 256
-	// logEntryBytes is a generous size of one event in the event log.
-	logEntryBytes = 96
+	// The bytes that a scan of the event log fetches at once double from minLogReadAheadBytes.
+	minLogReadAheadBytes       = 64 << 10
+	maxClientLogReadAheadBytes = 1 << 20
+	maxWriterLogReadAheadBytes = 32 << 20
 )
 
 // dryRunSource makes a read start the fetches of its remote values, and use zeros in their place. Its result must be discarded.
@@ -59,19 +60,46 @@ func (c *indexCursor) readAhead(blobs *blobReader, priority FetchPriority) (err 
 	return nil
 }
 
-// fetchChunk makes the current row of the event log local, and fetches the next ones with it.
-func fetchChunk(source rowSource, iterator *pebble.Iterator) error {
-	const readAheadBlocks = 8
-	blobs := findBlobReader(source)
+// chunkFetcher serves one scan of the event log.
+type chunkFetcher struct {
+	source         rowSource
+	readAheadBytes int
+}
+
+// fetchChunk makes the current row local, and fetches the next ones with it, from whichever files hold them.
+func (f *chunkFetcher) fetchChunk(iterator *pebble.Iterator) (err error) {
+	blobs := findBlobReader(f.source)
 	if blobs == nil {
-		return nil // openedFile fetches for Open.
+		return nil // fetchRecords has fetched for Open.
 	}
-	extent, isRemote := blobs.findRemoteExtent(getValueLocation(iterator.LazyValue()))
-	if !isRemote {
+	if _, isRemote := blobs.findRemoteExtent(getValueLocation(iterator.LazyValue())); !isRemote {
 		return nil
 	}
-	extent.End += readAheadBlocks * (extent.End - extent.Start)
-	return blobs.store.options.Partial.Fetch(extent, getFetchPriority(source))
+	ahead, err := iterator.Clone(pebble.CloneOptions{})
+	if err != nil {
+		return err
+	}
+	defer closeIterator(ahead, &err)
+	priority, maxBytes := getFetchPriority(f.source), maxClientLogReadAheadBytes
+	if priority == FetchForWriter {
+		maxBytes = maxWriterLogReadAheadBytes
+	}
+	f.readAheadBytes = min(max(2*f.readAheadBytes, minLogReadAheadBytes), maxBytes)
+	ahead.SeekGE(iterator.Key())
+	return blobs.store.fetchExtents(blobs.listRemoteExtents(ahead, f.readAheadBytes), priority)
+}
+
+// fetchExtents waits for all of extents together.
+func (s *Store) fetchExtents(extents []Extent, priority FetchPriority) error {
+	for _, extent := range extents {
+		s.options.Partial.StartFetch(extent, priority)
+	}
+	for _, extent := range extents {
+		if err := s.options.Partial.Fetch(extent, priority); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func findBlobReader(source rowSource) *blobReader {
@@ -86,21 +114,61 @@ func findBlobReader(source rowSource) *blobReader {
 	return nil
 }
 
-// PrefetchValues starts the fetches that a read of the first limit keys of query will need, or of all if limit is 0.
-func (v *View) PrefetchValues(query Query, limit int64, priority FetchPriority) {
+// FetchList holds the blocks of some values that are not local.
+type FetchList struct {
+	store   *Store
+	extents []Extent
+}
+
+// AddValues adds to list the values that a read of query needs, until visit returns false.
+func (v *View) AddValues(list *FetchList, query Query, visit func(valueSize int64) bool) {
 	revision, err := v.resolveRevision(query.Revision)
 	if err != nil {
 		return
 	}
-	if limit <= 0 || limit > maxPrefetchedKeys {
-		limit = maxPrefetchedKeys
-	}
 	// The failure is reported through Err.
-	_ = v.store.fail(v.scanVersions(query.Key, query.End, revision, true, func(_ []byte, found version) (bool, error) {
-		v.store.blobs.startFetch(found.location, priority)
-		limit--
-		return limit > 0, nil
+	_ = v.store.fail(v.scanVersions(query.Key, query.End, revision, true, func(key []byte, found version) (_ bool, err error) {
+		if found.location == 0 && len(query.End) == 0 && !found.hasValue() {
+			found, err = v.store.findVersion(v.source, key, revision, true) // The head cache may lack the location.
+		}
+		if extent, isRemote := v.store.blobs.findRemoteExtent(found.location); isRemote && (list.IsEmpty() || list.extents[len(list.extents)-1] != extent) {
+			list.store, list.extents = v.store, append(list.extents, extent)
+		}
+		return visit(int64(found.valueSize)), err
 	}))
+}
+
+// IsEmpty reports whether all values were local.
+func (l *FetchList) IsEmpty() bool { return len(l.extents) == 0 }
+
+// StartFetches does not block.
+func (l *FetchList) StartFetches(priority FetchPriority) {
+	for _, extent := range l.extents {
+		l.store.options.Partial.StartFetch(extent, priority)
+	}
+}
+
+// FetchValues returns nil once all values are local, and otherwise the error of PartialFiles.Fetch.
+func (l *FetchList) FetchValues(priority FetchPriority) error {
+	if l.IsEmpty() {
+		return nil
+	}
+	return l.store.fetchExtents(l.extents, priority)
+}
+
+// PrefetchVersions implements Reader.
+func (r *reader) PrefetchVersions(keyValues []*mvccpb.KeyValue) {
+	if !r.store.IsPartial() {
+		return
+	}
+	rows, priority := pointReader{source: r.source, blobs: r.store.blobs}, max(getFetchPriority(r.source), FetchAhead)
+	var err error
+	for index := 0; index < len(keyValues) && err == nil; index++ {
+		var found version
+		found, err = rows.findVersion(keyValues[index].Key, keyValues[index].ModRevision, true)
+		r.store.blobs.startFetch(found.location, priority)
+	}
+	rows.close(&err) // The read of the values meets the error again.
 }
 
 // prefetchPrevious starts the fetches for ReadPrevious, once a watcher has needed a remote value.
@@ -120,47 +188,60 @@ func (e eventReader) prefetchEvents() {
 	}
 }
 
-// fetchRecords makes local the rows that Open and the writer read one by one: all outside the index,
-// except for the old part of the event log, which goes to the front of the download.
+// fetchRecords makes local the rows that Open and the writer read one by one: all outside the index, except
+// for the part of the event log that the saved count tree includes, which goes to the front of the download.
 func (s *Store) fetchRecords() error {
 	if !s.IsPartial() {
 		return nil
 	}
-	before, beforeErr := s.listRemoteExtents(0, tableEvents, math.MaxInt)
-	newEvents, newErr := s.listRemoteExtents(tableEvents, tableIndex, s.limits.maxUnsavedEvents*logEntryBytes)
-	after, afterErr := s.listRemoteExtents(tableIndex+1, math.MaxUint8, math.MaxInt)
-	if err := errors.Join(beforeErr, newErr, afterErr); err != nil {
+	before, beforeErr := s.listExtentsBetween([]byte{0}, []byte{tableEvents})
+	after, afterErr := s.listExtentsBetween([]byte{tableIndex + 1}, []byte{math.MaxUint8})
+	between, betweenErr := s.listExtentsBetween([]byte{tableEvents + 1}, []byte{tableIndex})
+	if err := errors.Join(beforeErr, afterErr, betweenErr); err != nil {
 		return err
 	}
-	required := slices.Concat(before, newEvents, after)
-	for _, extent := range required {
+	for _, extent := range slices.Concat(before, between, after) {
 		s.options.Partial.StartFetch(extent, FetchForWriter)
 	}
-	for _, extent := range required {
-		if err := s.options.Partial.Fetch(extent, FetchForWriter); err != nil {
-			return err
-		}
+	var savedRevision int64
+	err := s.fetchExtents(before, FetchForWriter)
+	if err == nil {
+		savedRevision, _, err = readSavedBuckets(s.database)
 	}
-	oldEvents, err := s.listRemoteExtents(tableEvents, tableIndex, math.MaxInt)
-	for _, extent := range slices.Backward(oldEvents) {
+	if err != nil {
+		return err
+	}
+	firstUnsaved := formatChunkKey(savedRevision+1, 0)
+	newEvents, newErr := s.listExtentsBetween(firstUnsaved, []byte{tableEvents + 1})
+	oldEvents, oldErr := s.listExtentsBetween([]byte{tableEvents}, firstUnsaved)
+	for _, extent := range oldEvents {
 		s.options.Partial.StartFetch(extent, FetchInBackground)
 	}
-	return err
+	if err := errors.Join(newErr, oldErr); err != nil {
+		return err
+	}
+	return s.fetchExtents(slices.Concat(between, after, newEvents), FetchForWriter)
 }
 
-// listRemoteExtents covers the last maxBytes of values of the tables in [firstTable, endTable), from the last row on.
-// It returns one extent for each file, because a file has its values in the order of their rows.
-func (s *Store) listRemoteExtents(firstTable, endTable byte, maxBytes int) (extents []Extent, err error) {
-	rows, err := s.database.NewIter(&pebble.IterOptions{LowerBound: []byte{firstTable}, UpperBound: []byte{endTable}})
+// listExtentsBetween is listRemoteExtents for all rows in [start, end).
+func (s *Store) listExtentsBetween(start, end []byte) (extents []Extent, err error) {
+	rows, err := s.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return nil, err
 	}
 	defer closeIterator(rows, &err)
+	rows.First()
+	return s.blobs.listRemoteExtents(rows, math.MaxInt), nil
+}
+
+// listRemoteExtents covers maxBytes of values, from the current row on. It returns
+// one extent for each file, because a file has its values in the order of their rows.
+func (r *blobReader) listRemoteExtents(rows *pebble.Iterator, maxBytes int) (extents []Extent) {
 	indexesByName := map[string]int{}
-	for valid := rows.Last(); valid && maxBytes > 0; valid = rows.Prev() {
+	for valid := rows.Valid(); valid && maxBytes > 0; valid = rows.Next() {
 		value := rows.LazyValue()
 		maxBytes -= value.Len()
-		extent, isRemote := s.blobs.findRemoteExtent(getValueLocation(value))
+		extent, isRemote := r.findRemoteExtent(getValueLocation(value))
 		if !isRemote {
 			continue
 		}
@@ -170,5 +251,5 @@ func (s *Store) listRemoteExtents(firstTable, endTable byte, maxBytes int) (exte
 			indexesByName[extent.Name], extents = len(extents), append(extents, extent)
 		}
 	}
-	return extents, nil
+	return extents
 }

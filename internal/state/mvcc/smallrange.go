@@ -109,8 +109,16 @@ func (r *reader) loadKeyList(slot *keyListSlot, bucketKeys keyRange) (*keyList, 
 
 // visitListedKeys is scanRange for the result of listLiveKeys.
 func (r *reader) visitListedKeys(live []keyVersion, keysOnly bool, visit func(key []byte, v version) (bool, error)) (err error) {
-	for _, listed := range live {
+	readAheadEnd, readAheadKeys := 0, 0
+	for index, listed := range live {
 		if !keysOnly && !listed.hasValue() {
+			if _, isRemote := r.store.blobs.findRemoteExtent(listed.location); isRemote && index >= readAheadEnd {
+				readAheadKeys = max(2*readAheadKeys, minReadAheadKeys)
+				readAheadEnd = min(index+readAheadKeys, len(live))
+				for _, next := range live[index:readAheadEnd] {
+					r.store.blobs.startFetch(next.location, FetchForClient)
+				}
+			}
 			if listed.version, err = r.getVersion(listed.key, r.stats.Revision, false, nil); err != nil {
 				return err
 			}

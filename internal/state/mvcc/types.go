@@ -101,6 +101,8 @@ type Reader interface {
 	// ScanAndCount is Scan followed by Count. If few keys follow the last visited
 	// one, it seeks only once.
 	ScanAndCount(query Query, visit func(*mvccpb.KeyValue) bool) (int64, error)
+	// PrefetchVersions starts the fetches that a partial store needs for the values of keyValues. It changes no result.
+	PrefetchVersions(keyValues []*mvccpb.KeyValue)
 	// IsDeletionPending is true for at least the keys that a deferred deletion
 	// has deleted and AdvanceDeletions has not visited.
 	IsDeletionPending(key []byte) bool

@@ -1,0 +1,127 @@
+package recovery_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
+)
+
+func (f *fixture) requireProposal(member *testMember, proposal command.Command) {
+	result, err := member.replica.Propose(f.ctx, proposal)
+	require.NoError(f.t, err)
+	require.NoError(f.t, result.Err)
+}
+
+// Open needs all stored responses, which here take the link for many times the timeout of a ranged GET.
+func TestSlowLinkCarriesStoredResponsesOnce(t *testing.T) {
+	const valueBytes, putCount, linkRate = 512 << 10, 32, 2e6
+	t.Parallel()
+	runSimulation(t, 1, 0, func(f *fixture) {
+		f.chunkSize = 256 << 10
+		whole := f.addMember()
+		f.writeUntil(whole, "the member serves", func() bool { return whole.replica != nil })
+		for index := range putCount {
+			value := make([]byte, valueBytes)
+			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
+			f.requireProposal(whole, command.Command{RequestID: fmt.Sprint(index), Put: &pb.PutRequest{Key: []byte("key"), Value: value, PrevKv: true}})
+		}
+		lastID := whole.replica.State().Catalog().LastID
+		f.writeUntil(whole, "two checkpoints follow", func() bool { return whole.replica.State().Catalog().GetNewest().ID >= lastID+2 })
+		wiped := f.addMember()
+		wiped.client.Link.SetRate(linkRate)
+		for deadline := f.Now() + 5*time.Minute; wiped.replica == nil; f.sleepFor(100 * time.Millisecond) {
+			require.Less(t, f.Now(), deadline)
+		}
+		require.True(t, wiped.replica.State().Store().IsPartial())
+		require.Less(t, wiped.client.Link.CountReceivedBytes(), int64(valueBytes*putCount*5/4))
+	})
+}
+
+func TestReplayThatWaitsForManyValuesDownloadsAtFullSpeed(t *testing.T) {
+	const keyCount, roundTrip = 300, 200 * time.Millisecond
+	t.Parallel()
+	runSimulation(t, 1, 0, func(f *fixture) {
+		f.chunkSize = 8 << 10
+		whole := f.addMember()
+		f.writeUntil(whole, "the member serves", func() bool { return whole.replica != nil })
+		formatKey := func(index int) []byte { return fmt.Appendf(nil, "queue/%03d", index) }
+		for index := range keyCount {
+			f.requireProposal(whole, command.Command{Put: &pb.PutRequest{Key: formatKey(index), Value: newLargeValue(index)}})
+		}
+		f.writeUntilTruncated(whole)
+		whole.stop()
+		f.checkpointInterval, f.logRetention = time.Hour, time.Hour
+		f.startMember(whole)
+		f.writeUntil(whole, "the member serves", func() bool { return whole.replica != nil })
+		// Each step reads the head of a queue, which only the step before has uncovered, so no prefetch foresees it.
+		for first := 0; first < keyCount; first += 50 {
+			var steps []*pb.RequestOp
+			for index := first; index < first+50; index++ {
+				steps = append(steps,
+					&pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{
+						Key: []byte("queue/"), RangeEnd: formatKey(index + 1), Limit: 1, SortTarget: pb.RangeRequest_MOD,
+					}}},
+					&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: formatKey(index)}}})
+			}
+			f.requireProposal(whole, command.Command{RequestID: fmt.Sprint(first), Txn: &pb.TxnRequest{Success: steps}})
+		}
+		wiped, startTime := f.addMember(), f.Now()
+		wiped.client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+			if operation != simstore.OperationGet || !isValueChunk(key) {
+				return nil
+			}
+			return &simstore.Outcome{ResponseDelay: roundTrip}
+		}
+		f.writeUntil(whole, "the wiped member serves", func() bool { return wiped.replica != nil })
+		t.Log(f.Now() - startTime)
+		require.Less(t, f.Now()-startTime, keyCount/6*roundTrip, "simulated time")
+	})
+}
+
+func TestValuesAreFetchedBeforeTheProposal(t *testing.T) {
+	runPartialFixture(t, func(f *partialFixture) {
+		machine, proposal, slow := f.partial.replica.State(), command.Command{Txn: newDependentTxn()}, f.outcome
+		require.True(f.t, machine.MayFetchValues(&proposal))
+		f.outcome = &simstore.Outcome{Err: simstore.ErrConnectionReset}
+		require.ErrorIs(f.t, machine.FetchValues(&proposal), mvcc.ErrValueUnavailable)
+		f.outcome = slow
+		require.NoError(f.t, machine.FetchValues(&proposal))
+		f.outcome = &simstore.Outcome{Err: simstore.ErrConnectionReset}
+		f.requireDependentTxn(f.partial)
+		f.finishDownload(1)
+	})
+}
+
+func TestDeniedRequestsFetchNothing(t *testing.T) {
+	runPartialFixture(t, func(f *partialFixture) {
+		for _, operation := range []auth.Operation{
+			{Kind: auth.UserAdd, User: auth.RootName}, {Kind: auth.UserGrantRole, User: auth.RootName, Role: auth.RootName},
+			{Kind: auth.UserAdd, User: "guest"}, {Kind: auth.Enable, Secret: []byte("key")},
+		} {
+			f.requireProposal(f.partial, command.Command{Auth: &operation})
+		}
+		machine, guest := f.partial.replica.State(), auth.Identity{User: "guest"}
+		request := &pb.RangeRequest{Key: []byte("large-"), RangeEnd: []byte("large.")}
+		countRanges := func() int64 {
+			f.sleepFor(10 * time.Millisecond)
+			return f.partial.replica.GetDownloadProgress().RangeCount
+		}
+		initialCount := countRanges()
+		machine.PrefetchRange(guest, request)
+		proposal := command.Command{Identity: guest, Txn: newDependentTxn()}
+		machine.PrefetchValues([]command.Command{proposal}, true)
+		require.NoError(f.t, machine.FetchValues(&proposal))
+		require.Equal(f.t, initialCount, countRanges())
+		machine.PrefetchRange(auth.Identity{User: auth.RootName}, request)
+		require.Greater(f.t, countRanges(), initialCount)
+	})
+}

@@ -1,0 +1,36 @@
+# Slow links and unusual data in a start
+
+[Serving during a download](lazy-restore.md) was tuned on one data set and links of 125 MB/s and more. Long keys made a start take one round trip for each block ([14.2](bugs/14.2-long-keys-delay-restore.md)),
+and a slow link made it repeat its transfers for ever ([14.3](bugs/14.3-slow-link-stalls-restore.md)). The aim is that a needed member serves within 1.25 times a plain download and replay, plus 5 s, on any data and link.
+
+## Transfers
+
+| Option | Verdict |
+|---|---|
+| Smaller fixed limits | Not built. 64 MiB in flight are needed at 800 MB/s, and 4 MiB are the most that 2 MB/s allow |
+| Timeouts that count only time without progress | Not built. An upload's progress is hidden in socket buffers, and one connection that trickles would never be replaced |
+| Timeouts that double, as before | Each chunk starts over at 5 s, so a slow link carries each several times |
+| **A window of bytes that follows the durations** | Chosen |
+
+`retry.Window` starts at 4 MiB. Each transfer that ends scales it towards a duration of 1.5 times the fastest of that size, plus 1 s, and a timeout shrinks it. Two transfers may always run. A timeout is at least four times that fastest duration.
+Attempts take their share one by one, so a link that becomes slow repeats only the transfers in flight.
+
+**Wrong guess:** the first target was the fastest duration plus 1 s. If each response took 3 s on a fast link, the window grew by only a third in each round trip, and 64 chunks took 30 s of simulated time.
+
+The background download had two related faults, found by reading. Its window counted chunks and sampled only full ones, so it stayed at two with files under 2 MiB. It now weighs chunks by size, and compares durations within classes of size.
+It also took a store that had become slower for a queue, for 4,096 chunks. It now accepts the new latency once the window is at one chunk.
+One throttled request in 250 ms halved the budget of ranged GETs and queued a whole chunk. The budget now falls by the fraction that was throttled. Fetches for apply have their own window, and an eighth of the slots.
+
+## Round trips
+
+| Serial read | Change |
+|---|---|
+| The event log in Open | Fetched exactly, at once |
+| The event log in a watch, a compaction or a proof | A read-ahead that doubles, across files |
+| The values of a sorted range, and of a small range from the key lists | Fetched together |
+| The branch of a transaction that the prefetch had ruled out | Skipped only for the key of its single comparison |
+| Ranges of over 256 keys in a write | Prefetched up to apply's own limits |
+
+No prefetch is complete: a transaction that takes the head of a queue needs a value that only the one before it uncovers, and the budget allows only 3,800 GETs a second.
+So the download adds up the time in which apply waits while the link has room. After 1 s, and another for each 8 GB, it downloads everything at full speed until the member has caught up.
+Starting so at once was not built: the replay of the reference load needs few values, and would share its link with 12 GB.
