@@ -33,10 +33,11 @@ func getDefaultSlotCount(limits budget.ClientLimits) int64 {
 
 func (s *Server) newAdmissionController() (*admission.Controller, error) {
 	return admission.New(admission.Config{
-		SlotCount:        s.config.MaxInflightRequests,
-		ScanCount:        int64(state.GetScanSlotCount()),
-		Broadcast:        func(payload []byte) { s.broadcast(topicHeavyWrites, payload) },
-		MeasureLinkDelay: func() time.Duration { return s.grpc.MeasureLinkDelay() },
+		SlotCount:         s.config.MaxInflightRequests,
+		ScanCount:         int64(state.GetScanSlotCount()),
+		Broadcast:         func(payload []byte) { s.broadcast(topicHeavyWrites, payload) },
+		MeasureLinkDelay:  func() time.Duration { return s.grpc.MeasureLinkDelay() },
+		ObserveInputDelay: s.listener.renewalPath.ObserveInputDelay,
 		GetIntakeLevel: func() (waitingBytes, batchBytes int64) {
 			progress := s.backend.GetApplyProgress()
 			return progress.IntakeBytes, progress.BatchBytes

@@ -14,6 +14,8 @@ const (
 	stallTimeout = 500 * time.Millisecond
 	// minLatencyWeight is the number of recent batches from which their mean latency says something about this member.
 	minLatencyWeight = 30
+	// linkQueuePeriod covers the time in which the gate for events raises its rate until a saturated link queues again.
+	linkQueuePeriod = 6 * time.Second
 )
 
 // stallMonitor notices an outage from the calls that wait, sooner than the log does.
@@ -45,7 +47,8 @@ type Load struct {
 	CallLatency time.Duration
 	// DelayedCallCount is the total of the calls that had to wait for the processors or the link.
 	DelayedCallCount int64
-	// IsLinkSaturated is set while the link to the clients limits the output.
+	// IsLinkSaturated is set while the link to the clients limits the output. The gate for events stays limited
+	// after that, until the watchers have caught up, and also reacts to dead hosts. Neither delays a renewal.
 	IsLinkSaturated bool
 }
 
@@ -57,7 +60,8 @@ func (l *Listener) GetLoad() Load {
 	}
 	return Load{
 		InputDelay: s.admission.GetInputDelay(), CallLatency: s.waiting.latency.Get(time.Now(), minLatencyWeight),
-		DelayedCallCount: s.admission.GetStatistics()[admission.Serving].DelayedCount, IsLinkSaturated: s.admission.IsLinkSaturated(),
+		DelayedCallCount: s.admission.GetStatistics()[admission.Serving].DelayedCount,
+		IsLinkSaturated:  s.admission.IsLinkSaturated() && s.grpc.HasRecentLinkQueue(linkQueuePeriod),
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/console"
 	"github.com/nilvane/tailrace/internal/api/gateway"
+	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 const healthTimeout = 5 * time.Second
@@ -117,6 +119,13 @@ func (l *Listener) serveGateway(writer http.ResponseWriter, request *http.Reques
 	if request.ContentLength < 0 {
 		// net/http would otherwise hold a refusal back until the body has ended.
 		writer.Header().Set("Connection", "close")
+	}
+	// Over HTTP/2, the transport has started the span.
+	if ctx := request.Context(); renewalpath.GetSpan(ctx) == nil {
+		if span := budget.GetClient(ctx).StartSpan(priorityByPath[request.URL.Path]); span != nil {
+			defer span.End()
+			request = request.WithContext(context.WithValue(ctx, renewalpath.ContextKey{}, span))
+		}
 	}
 	server := l.enterServer()
 	if server == nil {

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
+	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
@@ -26,6 +27,7 @@ func newLeaseService(s *Server) *leaseService { return &leaseService{Server: s} 
 func (s *Server) startRenewalQueue() {
 	renewals := &renewalQueue{server: s, busyStreams: map[*renewalStream]struct{}{}, leaderStreams: map[*renewalStream]struct{}{}}
 	s.renewals = renewals
+	s.backend.Leases().SetRenewalPath(s.listener.renewalPath)
 	s.tasks.Go(func() { renewals.runStallMonitor(s.drainCtx) })
 }
 
@@ -41,6 +43,7 @@ func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantReq
 	if err != nil {
 		return nil, err
 	}
+	s.backend.Leases().ObserveGrant(response.ID, budget.GetClient(ctx).Span)
 	response.TTL = lease.AdjustTTL(response.TTL, time.Since(start))
 	for attempt := 1; response.TTL == 0; attempt++ {
 		if ctx.Err() != nil {

@@ -135,7 +135,7 @@ func TestRepeatOfAnAnsweredRenewalFollowsTheWaitingStreams(t *testing.T) {
 		time.Sleep(time.Second)
 		queue.markReady(&renewal{stream: waiting, allowedDelay: maxRenewalDelay}, time.Now())
 		time.Sleep(time.Second)
-		queue.finishRenewal(first, &pb.LeaseKeepAliveResponse{TTL: 60}, nil)
+		queue.finishRenewal(first, &pb.LeaseKeepAliveResponse{TTL: 60}, nil, false)
 		require.Len(t, queue.waiting, 2)
 		require.Same(t, waiting, queue.waiting[0])
 	})
@@ -156,7 +156,7 @@ func TestRepeatHasTheUrgencyOfTheRequestsBehindIt(t *testing.T) {
 		}
 		heap.Remove(&queue.waiting, stream.heapIndex)
 		stream.ready = nil
-		queue.finishRenewal(first, &pb.LeaseKeepAliveResponse{TTL: 1000}, nil)
+		queue.finishRenewal(first, &pb.LeaseKeepAliveResponse{TTL: 1000}, nil, false)
 		require.Equal(t, expectedDelay, stream.allowedDelay)
 	}
 }

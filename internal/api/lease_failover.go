@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/transport"
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 const (
@@ -39,29 +40,33 @@ func (q *renewalQueue) canRenewLeases() bool {
 //
 // clientv3 logs in before each stream, and sends the stream to the endpoint after the one that completed
 // the login. It would return to a failing member each time, so that member has to leave its rotation.
-func (s *Server) runKeepAliveCall(ctx context.Context, run func(context.Context) error) error {
+func (s *Server) runKeepAliveCall(ctx context.Context, run func(context.Context) error) (err error) {
+	defer func() { renewalpath.GetSpan(ctx).SetOutcome(getOutcome(err)) }()
 	if !s.renewals.canRenewLeases() && requiresLeader(ctx) {
-		s.backend.Leases().ObserveRefusedRenewals()
 		// A new token shows that another member completes logins, which none does in a general outage.
 		if s.hasLoginToken(ctx) && s.renewals.refusedTokens.observeToken(getToken(ctx)) < newTokenPeriod {
 			transport.DivertClient(ctx, divertDelay)
 		}
 		return rpctypes.ErrGRPCNoLeader
 	}
-	err := s.runCancelableCall(ctx, context.Background(), run) // runStallMonitor ends it with "no leader".
+	err = s.runCancelableCall(ctx, context.Background(), run) // runStallMonitor ends it with "no leader".
 	if (errors.Is(err, errBypassed) || errors.Is(err, errPartitioned) || errors.Is(err, errRenewalsLag)) && s.hasLoginToken(ctx) {
 		transport.DivertClient(ctx, divertDelay)
 	}
 	return err
 }
 
-// isEviction reports whether the member, and not the client, has ended the stream of ctx with err.
-func isEviction(ctx context.Context, err error) bool {
-	if transport.IsEvicted(ctx) {
-		return true
+// getOutcome takes the result of a login or a keep-alive call. Any error that is not known to be the client's is a refusal.
+func getOutcome(err error) renewalpath.Outcome {
+	switch status.Code(convertError(err)) {
+	case codes.OK, codes.PermissionDenied:
+		return renewalpath.Answered
+	case codes.InvalidArgument, codes.Unauthenticated, codes.FailedPrecondition:
+		return renewalpath.Rejected
+	case codes.Canceled, codes.DeadlineExceeded:
+		return renewalpath.Abandoned
 	}
-	code := status.Code(err)
-	return code != codes.OK && code != codes.Canceled && code != codes.DeadlineExceeded && !errors.Is(err, context.Canceled) && !errors.Is(err, context.DeadlineExceeded)
+	return renewalpath.Refused
 }
 
 func (s *Server) hasLoginToken(ctx context.Context) bool {

@@ -232,6 +232,7 @@ func (q *renewalQueue) proposeHedges(requests []hedgeRequest) (results []hedgeRe
 	for _, request := range requests {
 		// It is never confirmed, because the client's next renewal depends on the peer.
 		q.server.backend.Leases().BeginRenewal(request.proposal.LeaseRenew.ID)
+		q.server.backend.Leases().EndRenewal(request.proposal.LeaseRenew.ID)
 		pending, resultIndex, err := q.server.backend.StartProposal(request.proposal)
 		if err != nil {
 			break
@@ -269,7 +270,7 @@ func (q *renewalQueue) receiveHedgeResults(peerID uint64, payload []byte) {
 			q.hedges.preferredPeerID, q.hedges.answeredAt = peerID, time.Now()
 			q.hedges.getQueue(hedged).budget.refundCharge()
 			q.removeProposed(hedged)
-			q.finishRenewal(hedged, &pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{Revision: result.revision}, ID: hedged.id, TTL: result.ttl}, result.err)
+			q.finishRenewal(hedged, &pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{Revision: result.revision}, ID: hedged.id, TTL: result.ttl}, result.err, false)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
@@ -20,9 +21,6 @@ const (
 	// Repeats share a renewal only once they are read, and each later one in the stream's buffer needs another.
 	maxPendingRequests = 8 * maxPendingRenewals
 )
-
-// maxUnreadTime is how long a stream may stay at those limits before its leases get a failover period.
-const maxUnreadTime = 500 * time.Millisecond
 
 // receivedRequestCount is the number of requests that pass to the handler with one goroutine switch.
 const receivedRequestCount = 32
@@ -53,30 +51,29 @@ type keepAliveCall struct {
 	pending []keepAliveRequest
 	// renewalCount is the number of distinct renewals in pending.
 	renewalCount int
-	// unreadTicker runs from when the stream reaches a limit until all its received requests are read. It is nil otherwise.
-	unreadTicker *time.Ticker
 	// denial ends the stream once all other pending requests are answered. Their
 	// client would otherwise abandon them, because it repeats the denied one on each stream.
 	denial error
 }
 
 // LeaseKeepAlive answers each request once and in order, from a command that was proposed after it arrived.
-func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (err error) {
+func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) error {
 	ctx, cancel := context.WithCancelCause(transport.Context())
 	defer cancel(nil)
 	var request pb.LeaseKeepAliveRequest
+	// From here on, each request holds the span until the timers know of it.
+	span := renewalpath.GetSpan(ctx)
 	ids := receiveBufferedRequests(ctx, cancel, receivedRequestCount, func() (int64, error) {
 		err := transport.RecvMsg(&request)
+		if err == nil {
+			span.Hold()
+		}
 		return request.ID, err
 	})
 	call := keepAliveCall{leaseService: s, stream: s.renewals.openStream(cancel)}
-	call.stream.configure(newClientDiverter(ctx), requiresLeader(ctx))
-	defer func() {
-		if call.denial == nil && isEviction(ctx, err) {
-			call.stream.origin.Evict()
-		}
-		call.stream.close()
-	}()
+	call.stream.configure(span, newClientDiverter(ctx), requiresLeader(ctx))
+	defer call.stream.close()
+	span.Release(1)
 
 	for ids != nil && call.denial == nil || len(call.pending) > 0 {
 		admitted := ids
@@ -84,8 +81,6 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) (
 			admitted = nil
 		}
 		select {
-		case <-call.trackUnreadRequests(len(ids)):
-			s.backend.Leases().ObserveUnreadRenewals(call.stream.origin)
 		case id, isOpen := <-admitted:
 			if !isOpen {
 				ids = nil
@@ -109,18 +104,6 @@ func (c *keepAliveCall) acceptsRequests() bool {
 	return c.renewalCount < maxPendingRenewals && len(c.pending) < maxPendingRequests && c.denial == nil
 }
 
-// trackUnreadRequests returns a channel that ticks while the limits delay requests, or nil.
-func (c *keepAliveCall) trackUnreadRequests(waitingCount int) <-chan time.Time {
-	switch isAccepting := c.acceptsRequests(); {
-	case isAccepting && (waitingCount == 0 || c.unreadTicker == nil):
-		c.unreadTicker = nil // The garbage collector stops it.
-		return nil
-	case c.unreadTicker == nil:
-		c.unreadTicker = time.NewTicker(maxUnreadTime)
-	}
-	return c.unreadTicker.C
-}
-
 // addRequests adds the request for id, and those that already wait in ids.
 func (c *keepAliveCall) addRequests(ctx context.Context, id int64, ids <-chan int64) error {
 	waitingCount := len(ids) // They have arrived before the authorization.
@@ -130,7 +113,7 @@ func (c *keepAliveCall) addRequests(ctx context.Context, id int64, ids <-chan in
 	}
 	for ; ; id, waitingCount = <-ids, waitingCount-1 {
 		c.pending = append(c.pending, keepAliveRequest{c.acquireRenewal(id, identity), 1})
-		if waitingCount == 0 || !c.acceptsRequests() {
+		if c.stream.origin.Release(1); waitingCount == 0 || !c.acceptsRequests() {
 			return nil
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state"
@@ -80,8 +81,8 @@ type renewalStream struct {
 	fail       context.CancelCauseFunc
 	// divertClient makes the client open its next stream on another member.
 	divertClient func()
-	// origin is separate, because the timers keep it after the stream has ended.
-	origin *lease.Stream
+	// origin is the span of the call, which the timers keep after the stream has ended.
+	origin *renewalpath.Span
 
 	// newest has the last renewal of each lease, until it is done.
 	newest map[int64]*renewal
@@ -153,13 +154,13 @@ type renewalQueue struct {
 }
 
 func (q *renewalQueue) openStream(fail context.CancelCauseFunc) *renewalStream {
-	return &renewalStream{queue: q, hasResults: make(chan struct{}, 1), fail: fail, divertClient: func() {}, origin: new(lease.Stream)}
+	return &renewalStream{queue: q, hasResults: make(chan struct{}, 1), fail: fail, divertClient: func() {}}
 }
 
-func (s *renewalStream) configure(divertClient func(), requiresLeader bool) {
+func (s *renewalStream) configure(origin *renewalpath.Span, divertClient func(), requiresLeader bool) {
 	s.queue.mutex.Lock()
 	defer s.queue.mutex.Unlock()
-	if s.divertClient = divertClient; requiresLeader {
+	if s.origin, s.divertClient = origin, divertClient; requiresLeader {
 		s.queue.leaderStreams[s] = struct{}{}
 	}
 }
@@ -174,6 +175,9 @@ func (s *renewalStream) close() {
 	}
 	delete(q.busyStreams, s)
 	delete(q.leaderStreams, s)
+	for id := range s.newest {
+		q.server.backend.Leases().EndRenewal(id)
+	}
 	s.isClosed, s.newest, s.ready = true, nil, nil
 }
 
@@ -319,11 +323,9 @@ func (r *renewal) resume(results []state.Result, err error) {
 		return
 	}
 	// A client that has closed its stream during a stall may be trying another member.
-	if !s.isClosed && s.newest[r.id] == r || s.isClosed && time.Since(r.requestedAt) < minPartitionedStall {
-		q.server.backend.Leases().ConfirmRenewal(r.id, s.origin)
-	}
+	isConfirmed := !s.isClosed && s.newest[r.id] == r || s.isClosed && time.Since(r.requestedAt) < minPartitionedStall
 	response, err := getResponse[*pb.LeaseKeepAliveResponse](results[r.index])
-	q.finishRenewal(r, response, err)
+	q.finishRenewal(r, response, err, isConfirmed)
 }
 
 func (q *renewalQueue) removeProposed(r *renewal) {
@@ -333,8 +335,14 @@ func (q *renewalQueue) removeProposed(r *renewal) {
 }
 
 // finishRenewal takes the result of apply for r.
-func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResponse, err error) {
+func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResponse, err error, isConfirmed bool) {
 	s := r.stream
+	if s.newest[r.id] == r {
+		q.server.backend.Leases().EndRenewal(r.id)
+	}
+	if isConfirmed {
+		q.server.backend.Leases().ConfirmRenewal(r.id, s.origin)
+	}
 	r.response, r.grantedTTL, r.err, q.latency = response, response.GetTTL(), err, time.Since(r.proposedAt)
 	r.isDone.Store(true)
 	q.hasNewResult = true

@@ -90,7 +90,17 @@ func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
 			f.backend.closeGate(t)
 			f.fillStream(t, stream)
 			require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: shortLeaseID}))
-			time.Sleep(5 * maxUnreadTime)
+			time.Sleep(2500 * time.Millisecond) // The stream is then too old to concern laterLeaseID.
+		}, false},
+		"a renewal waits on a second stream": {func(t *testing.T, f *peerFixture, _ pb.Lease_LeaseKeepAliveClient) {
+			openGate, queue := f.backend.closeGate(t), f.server.renewals
+			first := queue.openStream(func(error) {}).requestRenewal(shortLeaseID, auth.Identity{})
+			queue.mutex.Lock()
+			queue.proposedCount += 2 * renewalWindow << maxWindowDoublings // The second stream waits for the window.
+			queue.mutex.Unlock()
+			queue.openStream(func(error) {}).requestRenewal(shortLeaseID, auth.Identity{})
+			openGate()
+			waitUntil(t, first.isDone.Load)
 		}, false},
 		"a renewal is unanswered": {func(t *testing.T, f *peerFixture, stream pb.Lease_LeaseKeepAliveClient) {
 			f.backend.closeGate(t)

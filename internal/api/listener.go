@@ -20,6 +20,8 @@ import (
 	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/api/usage"
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 )
 
 const (
@@ -48,6 +50,7 @@ type Listener struct {
 	metrics     *metrics
 	checkDisk   func() error
 	budget      *budget.Clients
+	renewalPath *renewalpath.Monitor
 	clients     *clientport.Router
 	httpClients *clientport.Router
 	monitoring  *clientport.Router
@@ -81,10 +84,13 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 		return nil, fmt.Errorf("--auth-token: %w", err)
 	}
 	config.MaxInflightRequests = cmp.Or(config.MaxInflightRequests, getDefaultSlotCount(options.Clients.GetLimits()))
+	renewalPath := renewalpath.NewMonitor(scheduler.System{}.Now)
 	l := &Listener{
 		jwtVerifier: verifier, config: config, logger: options.Logger, checkDisk: options.CheckDisk, metrics: newMetrics(options.Registerer), tagKey: newTagKey(time.Now()),
-		budget: options.Clients, clients: clientport.NewRouter(options.Logger, options.Clients), monitoring: clientport.NewRouter(options.Logger, options.Monitors),
-		httpClients: clientport.NewRouter(options.Logger, options.Clients), usageHistory: usage.NewHistory(time.Now()),
+		budget: options.Clients, renewalPath: renewalPath, clients: clientport.NewRouter(options.Logger, options.Clients, renewalPath),
+		httpClients: clientport.NewRouter(options.Logger, options.Clients, renewalPath), usageHistory: usage.NewHistory(time.Now()),
+		// No renewal arrives on these ports, so nothing reads their Monitor.
+		monitoring: clientport.NewRouter(options.Logger, options.Monitors, renewalpath.NewMonitor(scheduler.System{}.Now)),
 	}
 	options.Registerer.MustRegister(admissionCollector{l}, usageCollector{l})
 	if err := l.openPorts(options.Registerer); err != nil {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
@@ -25,6 +26,7 @@ var errLoginInterrupted = status.Error(codes.Unavailable, "tailrace: the login t
 func wrapLogin(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		response, err := handler(service, ctx, decode, nil)
+		renewalpath.GetSpan(ctx).SetOutcome(getOutcome(err))
 		if errors.Is(err, rpctypes.ErrGRPCTimeout) || errors.Is(err, rpctypes.ErrGRPCStopped) {
 			return nil, errLoginInterrupted
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"strings"
 	"net/netip"
 	"testing"
 
@@ -36,5 +37,6 @@ func TestLoginWithoutMemoryIsUnavailable(t *testing.T) {
 	conn := f.dial()
 	f.exhaustMemory(t.Context(), conn)
 	f.listener.budget.Admit(netip.Addr{}, func() {}).Reserve.Charge(testLimits.RequestBytes)
-	require.Equal(t, codes.Unavailable, status.Code(getError(pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{}))))
+	request := &pb.AuthenticateRequest{Password: strings.Repeat("p", 4<<10)} // It exceeds the connection's guarantee.
+	require.Equal(t, codes.Unavailable, status.Code(getError(pb.NewAuthClient(conn).Authenticate(t.Context(), request))))
 }

@@ -30,7 +30,7 @@ var priorityByPath = func() map[string]budget.Priority {
 		priorities[grpcPath], priorities["/v3/"+jsonSuffix], priorities["/v3beta/"+jsonSuffix] = priority, priority, priority
 	}
 	add(budget.PriorityLogin, pb.Auth_Authenticate_FullMethodName, "auth/authenticate")
-	add(budget.PriorityHigh, pb.Lease_LeaseKeepAlive_FullMethodName, "lease/keepalive")
+	add(budget.PriorityRenewal, pb.Lease_LeaseKeepAlive_FullMethodName, "lease/keepalive")
 	add(budget.PriorityHigh, pb.Lease_LeaseRevoke_FullMethodName, "lease/revoke")
 	add(budget.PriorityHigh, pb.Lease_LeaseRevoke_FullMethodName, "kv/lease/revoke")
 	add(budget.PriorityHigh, concurrencypb.Lock_Unlock_FullMethodName, "lock/unlock")

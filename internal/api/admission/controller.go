@@ -121,7 +121,9 @@ type Config struct {
 	Broadcast func(payload []byte)
 	// MeasureLinkDelay returns how long output waits in a queue that most clients share.
 	MeasureLinkDelay func() time.Duration
-	GetApplyProgress func() ApplyProgress
+	// ObserveInputDelay, unless nil, gets each sample of the time for which input waits to be read.
+	ObserveInputDelay func(time.Duration)
+	GetApplyProgress  func() ApplyProgress
 	// GetIntakeLevel returns the bytes that wait for a log position, and how many of them one position takes.
 	GetIntakeLevel func() (waitingBytes, batchBytes int64)
 	// AreLinksCongested reports whether the links to the peers or the store limit the log.
@@ -176,6 +178,9 @@ func (c *Controller) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
 		c.probe.run(ctx, func(inputDelay time.Duration) {
+			if observe := c.regulator.config.ObserveInputDelay; observe != nil {
+				observe(inputDelay)
+			}
 			now := time.Now()
 			// A pause yields one sample, so each counts for the time that it covers.
 			c.inputDelay.Add(now, inputDelay, (probeInterval + inputDelay).Seconds())
@@ -277,6 +282,15 @@ func (c *Controller) GetInputDelay() time.Duration { return c.inputDelay.Get(tim
 
 // IsLinkSaturated reports whether the link to the clients limits the output. Their requests may then be lost or late too.
 func (c *Controller) IsLinkSaturated() bool { return c.gates[Events].bucket.isLimited() }
+
+// BlockGate lets nothing pass resource from now on. It is for the tests of what depends on each gate.
+func (c *Controller) BlockGate(resource Resource) {
+	g := &c.gates[resource]
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isBlocked = true
+	g.waitingCount.Add(1) // Each call then joins the queue.
+}
 
 // Statistics describes one gate. DelayedCount, RefusedCount and PassedCost are totals.
 type Statistics struct {

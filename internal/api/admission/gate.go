@@ -86,6 +86,8 @@ type gate struct {
 	// sheddingUntil applies to the reads of every connection.
 	sheddingUntil time.Time
 	isStopped     bool
+	// isBlocked is set by BlockGate.
+	isBlocked bool
 }
 
 func (g *gate) initialize(resource Resource, config Config) {
@@ -182,7 +184,7 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 			continue
 		}
 		installment := w.getInstallment()
-		if !g.limit.tryTake(installment) {
+		if g.isBlocked || !g.limit.tryTake(installment) {
 			break
 		}
 		if w.cost -= installment; w.cost == 0 {

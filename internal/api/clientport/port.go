@@ -18,6 +18,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/transport/netpoll"
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 const (
@@ -40,6 +41,7 @@ var errNoSlot = errors.New("the limit on connections is reached")
 type Router struct {
 	logger  *slog.Logger
 	clients *budget.Clients
+	path    *renewalpath.Monitor
 	// routed maps each net.Conn in a queue to its *budget.Client.
 	routed    sync.Map
 	httpQueue *queue
@@ -49,17 +51,19 @@ type Router struct {
 	tasks     sync.WaitGroup
 }
 
-// NewRouter returns a Router without ports. clients limits its connections.
-func NewRouter(logger *slog.Logger, clients *budget.Clients) *Router {
+// NewRouter returns a Router without ports. clients limits its connections, and path follows each until TakeClient.
+func NewRouter(logger *slog.Logger, clients *budget.Clients, path *renewalpath.Monitor) *Router {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Router{logger: logger, clients: clients, httpQueue: newQueue(), ctx: ctx, cancel: cancel}
+	return &Router{logger: logger, clients: clients, path: path, httpQueue: newQueue(), ctx: ctx, cancel: cancel}
 }
 
 // TakeClient returns, once, the budget of a connection from one of the
 // Router's listeners. The caller closes it with the connection.
 func (r *Router) TakeClient(conn net.Conn) *budget.Client {
-	client, _ := r.routed.LoadAndDelete(conn)
-	return client.(*budget.Client)
+	stored, _ := r.routed.LoadAndDelete(conn)
+	client := stored.(*budget.Client)
+	client.Span.Release(1)
+	return client
 }
 
 // HTTPListener yields the HTTP/1.1 connections of all ports.
@@ -133,7 +137,9 @@ func (r *Router) acceptConnections(listener net.Listener, config *tls.Config, ce
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		span := r.path.StartConnection()
 		if err != nil {
+			span.End()
 			r.logger.Warn("accepting a client connection failed", "error", err)
 			time.Sleep(acceptBackoff)
 			continue
@@ -141,13 +147,19 @@ func (r *Router) acceptConnections(listener net.Listener, config *tls.Config, ce
 		if local, isLocal := conn.(*net.UnixConn); isLocal {
 			conn = localConn{local}
 		}
-		client := r.clients.Admit(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), func() { conn.Close() })
+		client := r.clients.Admit(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), func() {
+			span.Refuse()
+			conn.Close()
+		})
 		if client == nil {
+			span.End()
 			conn.Close()
 			continue
 		}
+		client.Span = span
 		r.tasks.Go(func() {
 			if !r.routeConnection(conn.(netpoll.Conn), client, config, certified) {
+				span.End()
 				conn.Close()
 				client.Close()
 			}
@@ -159,6 +171,8 @@ func (r *Router) routeConnection(raw netpoll.Conn, client *budget.Client, config
 	defer context.AfterFunc(r.ctx, func() { raw.Close() })()
 	conn, isGRPC, err := classifyConnection(budget.WithClient(r.ctx, client), raw, config)
 	if err != nil {
+		// The errors of the member's own steps have already counted as refusals.
+		client.Span.SetOutcome(renewalpath.Abandoned)
 		// A TCP health check connects and closes, which is no failure. Nor is the limit on connections.
 		if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && !errors.Is(err, errNoSlot) && r.ctx.Err() == nil {
 			r.logger.Warn("rejected a client connection", "remote", raw.RemoteAddr().String(), "error", err)
@@ -184,16 +198,36 @@ func classifyConnection(ctx context.Context, raw netpoll.Conn, config *tls.Confi
 	if err := raw.SetDeadline(time.Now().Add(classifyTimeout)); err != nil {
 		return nil, false, err
 	}
+	handshaking := &handshakingConn{raw, budget.GetClient(ctx).Span}
 	if config == nil {
 		conn = raw
-		isGRPC, err = peekPreface(raw)
+		handshaking.waitForClient(func() { isGRPC, err = peekPreface(raw) })
 	} else {
-		conn, isGRPC, err = classifyTLS(ctx, netpoll.NewTLSTransport(raw), config)
+		conn, isGRPC, err = classifyTLS(ctx, netpoll.NewTLSTransport(handshaking), config)
 	}
+	handshaking.span = nil
 	if err != nil {
 		return nil, false, err
 	}
 	return conn, isGRPC, raw.SetDeadline(time.Time{})
+}
+
+// handshakingConn keeps the time that a new connection waits for its client from counting as a delay.
+type handshakingConn struct {
+	netpoll.Conn
+	// span is nil after the handshake.
+	span *renewalpath.Span
+}
+
+func (c *handshakingConn) waitForClient(wait func()) {
+	c.span.Release(1)
+	defer c.span.Hold()
+	wait()
+}
+
+func (c *handshakingConn) Read(buffer []byte) (count int, err error) {
+	c.waitForClient(func() { count, err = c.Conn.Read(buffer) })
+	return count, err
 }
 
 // classifyTLS does not trust a negotiated HTTP/2, because HAProxy's health checks then send HTTP/1 all the same.

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/testing/testcert"
 )
 
@@ -21,7 +23,7 @@ const preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 var discardLogger = slog.New(slog.DiscardHandler)
 
 func startRouter(t *testing.T, certificates *Certificates) (*Router, string) {
-	router := NewRouter(discardLogger, budget.NewClients(budget.Unlimited))
+	router := NewRouter(discardLogger, budget.NewClients(budget.Unlimited), renewalpath.NewMonitor(scheduler.System{}.Now))
 	t.Cleanup(router.Close)
 	address, err := router.Listen("127.0.0.1:0", certificates)
 	require.NoError(t, err)
@@ -197,7 +199,7 @@ func TestOnlyGRPCClientsWaitForATrialAtTheLimit(t *testing.T) {
 	limits := budget.Unlimited
 	limits.ConnectionCount, limits.SpareCount = 4, 4
 	clients := budget.NewClients(limits)
-	router := NewRouter(discardLogger, clients)
+	router := NewRouter(discardLogger, clients, renewalpath.NewMonitor(scheduler.System{}.Now))
 	t.Cleanup(router.Close)
 	address, err := router.Listen("127.0.0.1:0", certificates)
 	require.NoError(t, err)

@@ -87,7 +87,12 @@ func admitHandshake(hello *tls.ClientHelloInfo) error {
 // newListenerConfig prefers HTTP/2 while servesHTTP2 reports true, because a proxy that
 // offers both protocols sends gRPC over the one that it gets.
 func (c *Certificates) newListenerConfig(servesHTTP2 func() bool) *tls.Config {
-	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		defer func() {
+			if err != nil {
+				budget.GetClient(hello.Context()).Span.Refuse()
+			}
+		}()
 		if err := admitHandshake(hello); err != nil {
 			return nil, err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/base/cacheline"
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 // Call is one RPC and its context. The context ends at the client's deadline,
@@ -25,6 +26,8 @@ type Call struct {
 	stream   *serverStream // nil for a unary call
 	metadata []metadataField
 	deadline time.Time
+	// span is nil unless a lease renewal depends on the call.
+	span *renewalpath.Span
 	// request is the message of a unary call, with its prefix.
 	request      []byte
 	id           uint32
@@ -39,7 +42,6 @@ type Call struct {
 	hasSentHeaders bool
 	isRunning      bool
 	isClosed       atomic.Bool
-	isEvicted      atomic.Bool
 	lazyContext    atomic.Pointer[cancelableContext]
 	input          []byte
 	receiveWindow  int
@@ -106,8 +108,11 @@ func (c *Call) Err() error {
 
 // Value implements context.Context.
 func (c *Call) Value(key any) any {
-	if _, ok := key.(callKey); ok {
+	switch key.(type) {
+	case callKey:
 		return c
+	case renewalpath.ContextKey:
+		return c.span
 	}
 	if lazy := c.lazyContext.Load(); lazy != nil {
 		return lazy.Value(key) // Derived contexts attach to it without a goroutine.

@@ -64,6 +64,8 @@ type connection struct {
 	removeFromLink func()
 	// renewalStreamCount counts the calls for which isRenewalStream holds.
 	renewalStreamCount atomic.Int64
+	// inputAge is 0 while all input is handled. Otherwise it is 1, plus the sweeps since then.
+	inputAge atomic.Int32
 
 	mutex sync.Mutex
 	// changed wakes the reader when it waits for output to be sent.
@@ -130,6 +132,7 @@ func (c *connection) start() {
 	c.mutex.Lock()
 	c.startSweeps()
 	if !isAdmitted {
+		c.client.Span.End()
 		c.close() // Before the settings, so that the client backs off.
 	}
 	c.unlockAndFlush()
@@ -219,6 +222,7 @@ func (c *connection) closeStream(call *Call) {
 
 func (c *connection) releaseCall(call *Call) {
 	c.releaseMemory(call)
+	call.span.End()
 	if call.isRenewalStream() {
 		c.renewalStreamCount.Add(-1)
 	}
@@ -246,6 +250,7 @@ func (c *connection) checkTimeouts(now time.Time) {
 	if c.callCount > 0 {
 		c.client.SetCallCount(c.callCount) // Other connections may have taken or freed the memory for allowances.
 	}
+	c.checkInputDelay()
 	c.closeIfInputStalled(now)
 	c.resetStalledCalls(now)
 	c.addStreamsIfStalled()

@@ -1,17 +1,9 @@
 package transport
 
-import "context"
-
-// IsEvicted reports whether the server has closed ctx's call to admit another connection, to
-// reclaim memory, or for a connection error. Its client probably still runs, and connects again.
-func IsEvicted(ctx context.Context) bool {
-	call, found := ctx.Value(callKey{}).(*Call)
-	return found && call.isEvicted.Load()
-}
-
+// markEvicted precedes the closing of all calls by the server. Their client probably still runs, and connects again.
 func (c *connection) markEvicted() {
 	for call := range c.streams.All {
-		call.isEvicted.Store(true)
+		call.span.Refuse()
 	}
 }
 

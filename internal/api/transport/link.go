@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,8 @@ const (
 	maxIdleTime = time.Second
 	// maxSampleAge is the longest delay that is measured.
 	maxSampleAge = 5 * time.Second
+	// minLateDelay is the delay from which an acknowledgement proves a queue. It is the target of the gate for events.
+	minLateDelay = 100 * time.Millisecond
 )
 
 // sendStateSource is a connection.
@@ -31,6 +34,8 @@ type linkMonitor struct {
 
 	// samples is ordered by time, and belongs to the caller of measureDelay.
 	samples []linkSample
+	// lateAcknowledgedAt is nil, or when a host last acknowledged a write that was late for most hosts.
+	lateAcknowledgedAt atomic.Pointer[time.Time]
 }
 
 // linkSample is the output that was unacknowledged at one time.
@@ -40,6 +45,8 @@ type linkSample struct {
 	hosts []hostSample
 	// minDelayedCount is the number of delayed hosts that makes the sample delayed.
 	minDelayedCount int
+	// lateWrites were waiting when the sample last had minLateDelay.
+	lateWrites []sampledWrite
 }
 
 type hostSample struct {
@@ -55,6 +62,10 @@ type sampledWrite struct {
 
 func (w sampledWrite) isWaitingForLink(state sendState) bool {
 	return state.outstandingBytes > 0 && state.acknowledgedBytes < w.endOffset && !state.isReceiverLimited && state.silentTime <= maxIdleTime
+}
+
+func (w sampledWrite) isAcknowledged() bool {
+	return w.socket.getSendState().acknowledgedBytes >= w.endOffset
 }
 
 // addSocket returns the function that removes socket. Loopback uses no link.
@@ -84,6 +95,9 @@ func (m *linkMonitor) addSocket(client net.Addr, socket sendStateSource) (remove
 // measureDelay returns the delay of the oldest sample that is still delayed, and takes a new one.
 func (m *linkMonitor) measureDelay(now time.Time) (delay time.Duration) {
 	for len(m.samples) > 0 {
+		if slices.ContainsFunc(m.samples[0].lateWrites, sampledWrite.isAcknowledged) {
+			m.lateAcknowledgedAt.Store(new(now))
+		}
 		if delay = m.samples[0].measureDelay(now); delay > 0 {
 			break
 		}
@@ -144,11 +158,12 @@ func (s *linkSample) measureDelay(now time.Time) time.Duration {
 		return 0
 	}
 	var delays []time.Duration
+	var waiting []sampledWrite
 	for _, host := range s.hosts {
 		pendingCount, roundTrip := 0, time.Duration(0)
 		for _, write := range host.writes {
 			if state := write.socket.getSendState(); write.isWaitingForLink(state) {
-				pendingCount, roundTrip = pendingCount+1, state.minRoundTrip
+				pendingCount, roundTrip, waiting = pendingCount+1, state.minRoundTrip, append(waiting, write)
 			}
 		}
 		// A link with a short queue drops packets, which delays only some connections.
@@ -160,5 +175,9 @@ func (s *linkSample) measureDelay(now time.Time) time.Duration {
 		return 0
 	}
 	slices.Sort(delays)
-	return delays[len(delays)-s.minDelayedCount]
+	delay := delays[len(delays)-s.minDelayedCount]
+	if delay >= minLateDelay {
+		s.lateWrites = waiting
+	}
+	return delay
 }

@@ -103,3 +103,24 @@ func TestSmallResponsePassesBulkResponseThatWaitsForSlot(t *testing.T) {
 	f.server.bulk.release()
 	c.expect("DATA 16384")
 }
+
+func TestOnlyLateAcknowledgementProvesAQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay    time.Duration
+		state    sendState
+		expected bool
+	}{
+		"late acknowledgement":   {minLateDelay, sendState{acknowledgedBytes: 10}, true},
+		"prompt acknowledgement": {minLateDelay / 2, sendState{acknowledgedBytes: 10}, false},
+		"dead host":              {minLateDelay, sendState{outstandingBytes: 10, silentTime: 2 * maxIdleTime}, false},
+	} {
+		var server Server
+		socket, start := &fixedSocket{sendState{outstandingBytes: 10}}, time.Now()
+		server.link.addSocket(&net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, socket)
+		server.link.measureDelay(start)
+		require.Equal(t, test.delay, server.link.measureDelay(start.Add(test.delay)), name)
+		socket.sendState = test.state
+		require.Zero(t, server.link.measureDelay(start.Add(2*maxIdleTime)), name)
+		require.Equal(t, test.expected, server.HasRecentLinkQueue(time.Hour), name)
+	}
+}

@@ -117,7 +117,7 @@ func (c *connection) getStallTimeout(call *Call, inputTimeout, outputTimeout tim
 	return 0
 }
 
-// isRenewalBacklog reports whether the input of a stream with high priority waits for its handler, and not for its client.
+// isRenewalBacklog reports whether the input of a keep-alive stream waits for its handler, and not for its client.
 func (c *connection) isRenewalBacklog(call *Call) bool {
 	if !call.isRenewalStream() || call.getBacklogBytes() > 0 {
 		return false
@@ -155,6 +155,6 @@ func (c *connection) resetStalledCalls(now time.Time) {
 // INTERNAL_ERROR, etcd's clients resume a watch and do not repeat a write.
 func (c *connection) reclaimCall(call *Call) {
 	c.client.CountReset()
-	call.isEvicted.Store(true)
+	call.span.Refuse()
 	c.resetStream(call.id, http2.ErrCodeInternal)
 }

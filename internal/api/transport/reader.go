@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/base/cacheline"
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
@@ -55,10 +56,12 @@ func (c *connection) ExpectInput() {
 	cacheline.PrefetchObject(c)
 	cacheline.PrefetchObject(c.client)
 	c.reader.table.prefetchEntries()
+	c.inputAge.Store(1)
 }
 
 // PauseInput implements netpoll.Handler.
 func (c *connection) PauseInput(bufferedBytes int) {
+	c.inputAge.Store(0)
 	r := &c.reader
 	if bufferedBytes += cap(r.partial); r.frameParser != nil {
 		bufferedBytes += maxFrameBytes + cap(r.block)
@@ -194,6 +197,7 @@ func (c *connection) handleFrame(frame http2.Frame) (ready *Call, err error) {
 		// HTTP/2 forbids the reset of an idle stream, but gRPC's C core sends one for
 		// a call that is canceled before its headers are written. grpc-go ignores it.
 		if call := c.streams.Get(frame.StreamID); call != nil {
+			call.span.SetOutcome(renewalpath.Abandoned)
 			c.closeStream(call)
 		}
 	case *http2.PriorityFrame:
@@ -295,22 +299,31 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 	if !headers.isWellFormed() {
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol}
 	}
+	method, httpMethod := c.server.methods[headers.path], c.server.newHTTPMethod(headers)
+	if httpMethod != nil {
+		method = httpMethod
+	}
+	var span *renewalpath.Span
+	if method != nil {
+		span = c.client.StartSpan(method.priority)
+	}
 	if c.phase == phaseDraining || c.callCount >= c.server.config.MaxStreams+c.extraStreamCount {
+		span.End()
 		return nil, http2.StreamError{StreamID: id, Code: http2.ErrCodeRefusedStream}
 	}
 	call := &Call{
-		conn: c, id: id, method: c.server.methods[headers.path], metadata: headers.metadata,
+		conn: c, id: id, method: method, span: span, metadata: headers.metadata,
 		deadline: headers.deadline, usesGzip: headers.encoding == encodingGzip,
 		isInputEnded: headers.endsStream, receiveWindow: streamWindowBytes, sendWindow: c.initialSendWindow,
 	}
 	c.streams.Add(id, call)
 	c.callCount++
 	c.client.SetCallCount(c.callCount)
-	if httpMethod := c.server.newHTTPMethod(headers); httpMethod != nil {
-		call.method = httpMethod
-	} else if refusal := headers.encodeRefusal(call.method != nil); refusal != nil {
-		c.endStream(call, refusal)
-		return nil, nil
+	if httpMethod == nil {
+		if refusal := headers.encodeRefusal(method != nil); refusal != nil {
+			c.endStream(call, refusal)
+			return nil, nil
+		}
 	}
 	if err := c.chargeOverhead(call, headers.metadataBytes); err != nil {
 		if headers.isGRPC() {

@@ -16,7 +16,7 @@ const (
 // readSlots limits the goroutines that handle large input. In overload, the reader of every connection
 // would otherwise be runnable, and each step of a lease renewal would wait for a time slice of them all.
 type readSlots struct {
-	// renewing is for the connections with a stream of high priority, so that they do not wait behind the others.
+	// renewing is for the connections with a keep-alive stream, so that they do not wait behind the others.
 	renewing, others chan struct{}
 }
 
@@ -26,7 +26,7 @@ func newReadSlots() readSlots {
 }
 
 func (c *Call) isRenewalStream() bool {
-	return c.stream != nil && c.method.priority == budget.PriorityHigh
+	return c.stream != nil && c.method.priority == budget.PriorityRenewal
 }
 
 // acquireReadSlot returns nil, or the channel from which the caller receives to release the slot. The caller does not hold mutex.
@@ -38,6 +38,13 @@ func (c *connection) acquireReadSlot(inputBytes int) <-chan struct{} {
 	if c.renewalStreamCount.Load() > 0 {
 		slots = c.server.readSlots.renewing
 	}
-	slots <- struct{}{}
+	select {
+	case slots <- struct{}{}:
+	default:
+		c.mutex.Lock()
+		c.startSweeps() // For checkInputDelay.
+		c.mutex.Unlock()
+		slots <- struct{}{}
+	}
 	return slots
 }

@@ -15,7 +15,7 @@ import (
 func TestFewReadersHandleLargeInputAndRenewalsPassThem(t *testing.T) {
 	const slowPath = "/test/Slow"
 	f := startFixture(t, func(config *Config) {
-		config.PriorityByPath = map[string]budget.Priority{streamPath: budget.PriorityHigh}
+		config.PriorityByPath = map[string]budget.Priority{streamPath: budget.PriorityRenewal}
 	})
 	var readerCount atomic.Int64
 	var gate sync.WaitGroup

@@ -184,6 +184,13 @@ func (s *Server) Wait() { s.tasks.Wait() }
 // share. One goroutine calls it at intervals, which are its precision.
 func (s *Server) MeasureLinkDelay() time.Duration { return s.link.measureDelay(time.Now()) }
 
+// HasRecentLinkQueue reports whether output has arrived late at its clients within period.
+// MeasureLinkDelay also counts output that never arrives, because the clients' hosts have just died.
+func (s *Server) HasRecentLinkQueue(period time.Duration) bool {
+	at := s.link.lateAcknowledgedAt.Load()
+	return at != nil && time.Since(*at) < period
+}
+
 func (s *Server) stop(action func(*connection)) {
 	s.mutex.Lock()
 	s.isStopping = true
@@ -205,6 +212,7 @@ func (s *Server) addConnection(conn net.Conn) {
 	}
 	s.mutex.Unlock()
 	if c == nil {
+		client.Span.End()
 		conn.Close()
 		client.Close()
 		return

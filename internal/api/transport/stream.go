@@ -26,6 +26,8 @@ type serverStream struct {
 	readable, writable chan struct{}
 	// headers and trailers are encoded metadata. conn.mutex guards them.
 	headers, trailers []byte
+	// holdsSpan is set from a message until RecvMsg finds no further one.
+	holdsSpan bool
 }
 
 func newServerStream(call *Call) *serverStream {
@@ -81,7 +83,7 @@ func (s *serverStream) SendMsg(message any) error {
 func (s *serverStream) RecvMsg(message any) error {
 	for {
 		encoded, err := s.takeMessage()
-		if err != nil {
+		if s.setSpanHold(encoded != nil); err != nil {
 			return err
 		}
 		if encoded != nil {
@@ -89,6 +91,18 @@ func (s *serverStream) RecvMsg(message any) error {
 		}
 		s.waitFor(s.readable)
 	}
+}
+
+// setSpanHold counts a backlog of requests as one delay, also while the handler takes a part of it now and then.
+func (s *serverStream) setSpanHold(holdsSpan bool) {
+	switch {
+	case holdsSpan == s.holdsSpan:
+	case holdsSpan:
+		s.call.span.Hold()
+	default:
+		s.call.span.Release(1)
+	}
+	s.holdsSpan = holdsSpan
 }
 
 // takeMessage returns nil if the next message is incomplete.

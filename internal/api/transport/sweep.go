@@ -12,6 +12,8 @@ const (
 	sweepInterval = 250 * time.Millisecond
 	// keepaliveCheckCount times in each Config.KeepaliveInterval, a sweep includes the idle connections.
 	keepaliveCheckCount = 8
+	// Input that outlasts more than maxInputSweepCount sweeps counts as delayed.
+	maxInputSweepCount = 1
 )
 
 // sweepList holds the connections that may have a timeout running. Idle ones cost no CPU time.
@@ -42,7 +44,7 @@ func (c *connection) startSweeps() {
 }
 
 func (c *connection) isIdle() bool {
-	return c.phase == phaseOpen && c.phaseDeadline.IsZero() && c.callCount == 0 && c.partialInput.byteCount == 0 &&
+	return c.phase == phaseOpen && c.phaseDeadline.IsZero() && c.callCount == 0 && c.partialInput.byteCount == 0 && c.inputAge.Load() == 0 &&
 		c.pings.deferredSweeps == 0 && c.pings.keepaliveAt.IsZero()
 }
 
@@ -69,5 +71,14 @@ func (s *Server) runSweeps() {
 			c.unlockAndScheduleFlush()
 		}
 		s.sweeps.addConnections(kept...)
+	}
+}
+
+// checkInputDelay reports a connection on which a renewal would wait unseen: behind input that
+// the reader does not get through, whatever stops it, or in the client for lack of a stream.
+func (c *connection) checkInputDelay() {
+	age := c.inputAge.Load()
+	if age > 0 && c.inputAge.CompareAndSwap(age, age+1) && age > maxInputSweepCount || c.callCount >= c.server.config.MaxStreams+c.extraStreamCount {
+		c.client.Span.ReportDelay()
 	}
 }

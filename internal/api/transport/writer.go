@@ -134,8 +134,9 @@ func (c *connection) writeMessage(call *Call, message outgoingMessage) {
 		*c.output = append(*c.output, message.head...)
 		return
 	}
-	if c.client.Responses.IsOverdrawn() {
+	if c.client.Responses.IsOverdrawn() && (call.span == nil || call.getBacklogBytes() >= freeInputBytes) {
 		// Reads wait for the budget, but the response to a write exists before its size is known.
+		// A login or a renewal keeps a few small responses.
 		message.buffers.Free()
 		c.reclaimCall(call)
 		return

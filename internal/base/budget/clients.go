@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 // MinTransferRate is the rate in bytes per second below which a connection counts as stalled.
@@ -71,6 +73,8 @@ type Client struct {
 	Reserve Account
 	// StreamedReads limits the part of Responses that reads hold while their clients receive, so that other reads find memory.
 	StreamedReads Account
+	// Span follows the connection on the way of lease renewals. It is set before the first call, or nil.
+	Span *renewalpath.Span
 	// LockWaiterCount counts the open Lock and Campaign calls.
 	LockWaiterCount atomic.Int64
 	// ExcessWriteBytes counts the unsent responses to writes that are large, or found Responses beyond its share.
@@ -80,6 +84,8 @@ type Client struct {
 
 	owner *Clients
 	host  *hostUsage
+	// guaranteedBytes holds the used parts of guaranteedBytesByPriority.
+	guaranteedBytes [priorityCount]atomic.Int64
 	// callCount counts the open calls.
 	callCount atomic.Int64
 	hasCalled atomic.Bool

@@ -1,5 +1,9 @@
 package budget
 
+import (
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
+)
+
 const (
 	// reserveDivisor gives the size of the reserve as a part of ClientLimits.RequestBytes.
 	reserveDivisor = 4
@@ -18,16 +22,27 @@ const (
 	PriorityLogin
 	// PriorityHigh may use the connection's whole share of the reserve.
 	PriorityHigh
+	// PriorityRenewal is PriorityHigh for keep-alive calls.
+	PriorityRenewal
+	priorityCount
 )
 
+// guaranteedBytesByPriority comes with each connection, so that its client can always log in and open one keep-alive
+// stream. It is charged to the call's account even if the pool is full, and the limit on connections bounds that overdraft.
+var guaranteedBytesByPriority = [priorityCount]int64{PriorityLogin: 6 << 10, PriorityRenewal: 12 << 10}
+
 // Allocation is memory that one call holds of one account and of the reserve. Its zero value is empty.
-type Allocation struct{ accountBytes, reserveBytes int64 }
+type Allocation struct {
+	accountBytes, reserveBytes int64
+	// guaranteedBytes is a part of accountBytes.
+	guaranteedBytes int64
+}
 
 // GetSize returns the size in bytes.
 func (a *Allocation) GetSize() int64 { return a.accountBytes + a.reserveBytes }
 
 // Resize sets the size of allocation, and reports whether byteCount fits, as a smaller size always does.
-// account is one of the client's, and the same in each call for one allocation.
+// account is one of the client's. It and priority are the same in each call for one allocation.
 func (c *Client) Resize(allocation *Allocation, account *Account, priority Priority, byteCount int64) bool {
 	switch change := byteCount - allocation.GetSize(); {
 	case change == 0:
@@ -39,8 +54,15 @@ func (c *Client) Resize(allocation *Allocation, account *Account, priority Prior
 		}
 		account.Release(-change - reserveBytes)
 		allocation.accountBytes = byteCount - allocation.reserveBytes
+		if excessBytes := allocation.guaranteedBytes - allocation.accountBytes; excessBytes > 0 {
+			c.guaranteedBytes[priority].Add(-excessBytes)
+			allocation.guaranteedBytes -= excessBytes
+		}
 	case account.TryCharge(change):
 		allocation.accountBytes += change
+	case c.tryUseGuarantee(priority, change):
+		account.Charge(change)
+		allocation.accountBytes, allocation.guaranteedBytes = allocation.accountBytes+change, allocation.guaranteedBytes+change
 	case byteCount <= maxReservedCallBytes && c.canUseReserve(priority, change) && c.Reserve.TryCharge(change):
 		allocation.reserveBytes += change
 	default:
@@ -49,9 +71,28 @@ func (c *Client) Resize(allocation *Allocation, account *Account, priority Prior
 	return true
 }
 
+func (c *Client) tryUseGuarantee(priority Priority, byteCount int64) bool {
+	if c.guaranteedBytes[priority].Add(byteCount) > guaranteedBytesByPriority[priority] {
+		c.guaranteedBytes[priority].Add(-byteCount)
+		return false
+	}
+	return true
+}
+
+// StartSpan returns the span of a call with priority that has just arrived, or nil if no renewal depends on that call.
+func (c *Client) StartSpan(priority Priority) *renewalpath.Span {
+	switch priority {
+	case PriorityLogin:
+		return c.Span.StartCall(renewalpath.KindLogin)
+	case PriorityRenewal:
+		return c.Span.StartCall(renewalpath.KindKeepAlive)
+	}
+	return nil
+}
+
 func (c *Client) canUseReserve(priority Priority, byteCount int64) bool {
 	if priority != PriorityLogin {
-		return priority == PriorityHigh
+		return priority >= PriorityHigh
 	}
 	freeBytes := c.Reserve.pool.getFreeBytes() - byteCount
 	return freeBytes >= c.Reserve.GetCapacity()/2 && isWithinShare(c.Reserve.heldBytes.Load()+byteCount, freeBytes/2)

@@ -1,8 +1,9 @@
 package lease
 
 import (
-	"sync/atomic"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 const (
@@ -40,16 +41,6 @@ const (
 	classCount
 )
 
-// Stream stands for a keep-alive stream of this member.
-type Stream struct {
-	isEvicted atomic.Bool
-	// unreadThrough is the applied position at which it last had unread requests. The Expirer's mutex guards it.
-	unreadThrough uint64
-}
-
-// Evict records that the member, and not the client, has ended the stream.
-func (s *Stream) Evict() { s.isEvicted.Store(true) }
-
 // Urgency tells how soon a lease's client needs a response. It is zero for a missing lease.
 type Urgency struct {
 	// RenewedFor is the time since the first renewal that this member knows of, and 0 before it.
@@ -58,8 +49,25 @@ type Urgency struct {
 	Remaining time.Duration
 }
 
-// BeginRenewal records a request to renew a lease, from a client or a peer. Until
-// ConfirmRenewal, the client may give up on this member, so the lease has a failover period.
+// SetRenewalPath makes this member expire a lease at its TTL only while path is clear for it.
+// Without one, the member has no port, and its clients call it directly.
+func (e *Expirer) SetRenewalPath(path *renewalpath.Monitor) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.timers.failover.path = path
+}
+
+// ObserveGrant records the connection on which a lease was granted, and will probably be renewed.
+func (e *Expirer) ObserveGrant(id int64, connection *renewalpath.Span) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if t := e.timers.timers[id]; t != nil && t.origin == nil {
+		t.origin = connection
+	}
+}
+
+// BeginRenewal records a request to renew a lease, from a client or a peer. Until both EndRenewal
+// and a ConfirmRenewal have followed, the client may give up on this member, so the lease has a failover period.
 func (e *Expirer) BeginRenewal(id int64) Urgency {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -67,35 +75,37 @@ func (e *Expirer) BeginRenewal(id int64) Urgency {
 	if t == nil {
 		return Urgency{}
 	}
-	t.hasOpenRenewal = true
 	now, remaining := e.config.Scheduler.Now(), t.end-e.timers.serving.now
+	t.openRenewalCount, t.requestedAt = t.openRenewalCount+1, now
 	if t.committedAfter != unknownTime {
 		remaining = min(remaining, t.committedAfter+t.getTTL()-now)
 	}
 	return Urgency{RenewedFor: max(now-t.firstRenewedAt, 0), Remaining: max(remaining, 0)}
 }
 
-// ConfirmRenewal records that this member's own proposal has answered a request on stream.
-func (e *Expirer) ConfirmRenewal(id int64, stream *Stream) {
+// EndRenewal follows each BeginRenewal, with or without a result.
+func (e *Expirer) EndRenewal(id int64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	// The count is 0 if the lease was granted after BeginRenewal.
+	if t := e.timers.timers[id]; t != nil {
+		t.openRenewalCount, t.isUnconfirmed = max(t.openRenewalCount-1, 0), true
+	}
+}
+
+// ConfirmRenewal follows EndRenewal if this member's own proposal has answered the request, on stream.
+func (e *Expirer) ConfirmRenewal(id int64, stream *renewalpath.Span) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	t := e.timers.timers[id]
 	if t == nil {
 		return
 	}
-	t.hasOpenRenewal, t.stream = false, stream
+	t.isUnconfirmed, t.origin = false, stream
 	// A denied renewal leaves the timer as it was, and must not extend the lease.
 	if t.IsOwnRenewal && t.class == classFailover && t.queueIndex != notQueued {
 		e.timers.moveTimer(t, classOwn, t.end)
 	}
-}
-
-// ObserveRefusedRenewals gives all leases a failover period until their next
-// renewal, because this member has refused a client without reading its requests.
-func (e *Expirer) ObserveRefusedRenewals() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.timers.failover.refusedThrough = e.timers.position
 }
 
 // ObserveSaturatedLink records that the link to the clients loses and delays renewals and reconnections, so a silent
@@ -107,22 +117,14 @@ func (e *Expirer) ObserveSaturatedLink() {
 	r.refusedThrough, r.lagEnds[classFailover] = e.timers.position, e.timers.serving.now+maxGracePeriod
 }
 
-// ObserveUnreadRenewals is ObserveRefusedRenewals for the leases that the unread requests
-// of stream may name: those that it has renewed, and those that no stream has.
-func (e *Expirer) ObserveUnreadRenewals(stream *Stream) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	stream.unreadThrough, e.timers.failover.unreadThrough = e.timers.position, e.timers.position
-}
-
 // failoverRules decides by how much a lease outlasts its TTL. Within one class, a
 // later end of the TTL never gives an earlier result, so the timers stay in order.
 type failoverRules struct {
 	periods Periods
-	// refusedThrough is the applied position at which this member last refused renewals.
+	// path is nil without SetRenewalPath.
+	path *renewalpath.Monitor
+	// refusedThrough is the applied position at which this member was last absent, or its link saturated.
 	refusedThrough uint64
-	// unreadThrough is the largest of any Stream.
-	unreadThrough uint64
 	// presentAt is the last scheduler time at which this member ran and accepted renewals.
 	presentAt time.Duration
 	// reconnectedAt is the serving time by which the clients' reconnect backoffs to this member have ended.
@@ -134,13 +136,7 @@ type failoverRules struct {
 
 // needsFailover reports whether the client of an own renewal may still wait for this member, or may have left it.
 func (r *failoverRules) needsFailover(t *timer) bool {
-	if t.hasOpenRenewal || t.RenewedPosition <= r.refusedThrough {
-		return true
-	}
-	if t.stream == nil {
-		return t.RenewedPosition <= r.unreadThrough
-	}
-	return t.stream.isEvicted.Load() || t.RenewedPosition <= t.stream.unreadThrough
+	return t.openRenewalCount > 0 || t.isUnconfirmed || t.RenewedPosition <= r.refusedThrough || r.path != nil && !r.path.IsClear(t.origin, t.requestedAt)
 }
 
 // observePresence reports whether an absence has ended: the time before the start, a pause, an isolation or a time out of service.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 // shortTTL is that of the lease of runEstablishedCluster.
@@ -72,30 +74,65 @@ func TestOutageDoesNotCountTowardTheFailoverPeriod(t *testing.T) {
 	}
 }
 
+// startRenewalPath returns the path of a member whose input is read at once.
+func (c *cluster) startRenewalPath(m *member) *renewalpath.Monitor {
+	path := renewalpath.NewMonitor(m.process.Now)
+	m.SetRenewalPath(path)
+	m.process.Go(func() {
+		for path.ObserveInputDelay(0); m.process.Sleep(c.ctx, 20*time.Millisecond) == nil; {
+			path.ObserveInputDelay(0)
+		}
+	})
+	return path
+}
+
+// openIdleStream returns a keep-alive stream on a new connection.
+func openIdleStream(path *renewalpath.Monitor) *renewalpath.Span {
+	connection := path.StartConnection()
+	connection.Release(1)
+	stream := connection.StartCall(renewalpath.KindKeepAlive)
+	stream.Release(1)
+	return stream
+}
+
+func (m *member) answerRenewal(id int64, stream *renewalpath.Span) {
+	m.EndRenewal(id)
+	m.ConfirmRenewal(id, stream)
+}
+
 func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
+	type scenario struct {
+		*member
+		path       *renewalpath.Monitor
+		own, other *renewalpath.Span
+	}
 	for name, test := range map[string]struct {
-		act           func(*member, *Stream)
+		act           func(scenario)
 		expectedDelay time.Duration
 	}{
-		"answered renewal":       {func(*member, *Stream) {}, 0},
-		"other stream evicted":   {func(m *member, _ *Stream) { other := new(Stream); m.ConfirmRenewal(2, other); other.Evict() }, 0},
-		"answer on a new stream": {func(m *member, s *Stream) { s.Evict(); m.ConfirmRenewal(1, new(Stream)) }, 0},
-		"other stream unread":    {func(m *member, _ *Stream) { m.ObserveUnreadRenewals(new(Stream)) }, 0},
-		"unread stream":          {func(m *member, s *Stream) { m.ObserveUnreadRenewals(s) }, DefaultFailoverPeriod},
-		"unanswered renewal":     {func(m *member, _ *Stream) { m.BeginRenewal(1) }, DefaultFailoverPeriod},
-		"evicted stream":         {func(_ *member, s *Stream) { s.Evict() }, DefaultFailoverPeriod},
-		"refused stream":         {func(m *member, _ *Stream) { m.ObserveRefusedRenewals() }, DefaultFailoverPeriod},
-		"out of service":         {func(m *member, _ *Stream) { m.SetAcceptsRenewals(false); m.SetAcceptsRenewals(true) }, DefaultFailoverPeriod},
+		"answered renewal":       {func(scenario) {}, 0},
+		"other stream evicted":   {func(s scenario) { s.other.Refuse() }, 0},
+		"answer on a new stream": {func(s scenario) { s.own.Refuse(); s.BeginRenewal(1); s.answerRenewal(1, openIdleStream(s.path)) }, 0},
+		"other stream unread":    {func(s scenario) { s.other.Hold() }, 0},
+		"unread stream":          {func(s scenario) { s.own.Hold() }, DefaultFailoverPeriod},
+		"unanswered renewal":     {func(s scenario) { s.BeginRenewal(1) }, DefaultFailoverPeriod},
+		"one of two answered":    {func(s scenario) { s.BeginRenewal(1); s.BeginRenewal(1); s.answerRenewal(1, s.own) }, DefaultFailoverPeriod},
+		"evicted stream":         {func(s scenario) { s.own.Refuse() }, DefaultFailoverPeriod},
+		"refused stream":         {func(s scenario) { openIdleStream(s.path).End() }, DefaultFailoverPeriod},
+		"waiting connection":     {func(s scenario) { s.path.StartConnection() }, DefaultFailoverPeriod},
+		"input is not read":      {func(s scenario) { s.SetRenewalPath(renewalpath.NewMonitor(s.process.Now)) }, DefaultFailoverPeriod},
+		"out of service":         {func(s scenario) { s.SetAcceptsRenewals(false); s.SetAcceptsRenewals(true) }, DefaultFailoverPeriod},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {
-				var stream Stream
-				c.sleep(time.Second)
+				path := c.startRenewalPath(renewer)
+				own, other := openIdleStream(path), openIdleStream(path)
+				c.sleep(2 * time.Second)
 				renewer.BeginRenewal(1)
 				c.renewFor(time.Second, time.Second)
 				c.sleep(time.Second)
-				renewer.ConfirmRenewal(1, &stream)
-				test.act(renewer, &stream)
+				renewer.answerRenewal(1, own)
+				test.act(scenario{renewer, path, own, other})
 				c.requireExpiryAfter(shortTTL - time.Second + test.expectedDelay)
 			})
 		})
@@ -112,12 +149,24 @@ func TestSaturatedLinkDelaysAnExpiryWithinABound(t *testing.T) {
 	})
 }
 
-func TestUnreadStreamMayHoldTheFirstRenewal(t *testing.T) {
-	runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {
-		c.sleep(time.Second)
-		renewer.ObserveUnreadRenewals(new(Stream))
-		c.requireExpiryAfter(shortTTL - time.Second + DefaultFailoverPeriod)
-	})
+func TestUnreadStreamMayHoldTheFirstRenewalOfItsConnection(t *testing.T) {
+	for isSameConnection, expectedDelay := range map[bool]time.Duration{true: DefaultFailoverPeriod, false: 0} {
+		runCluster(t, 1, func(c *cluster) {
+			renewer := c.members[0]
+			path := c.startRenewalPath(renewer)
+			connections := map[bool]*renewalpath.Span{true: path.StartConnection(), false: path.StartConnection()}
+			for _, connection := range connections {
+				connection.Release(1)
+			}
+			connections[true].StartCall(renewalpath.KindKeepAlive)
+			c.readsTail = true
+			c.sleep(DefaultReconnectPeriod)
+			c.grantLeases(1, int64(shortTTL.Seconds()))
+			c.sleep(time.Second)
+			renewer.ObserveGrant(1, connections[isSameConnection])
+			c.requireExpiryAfter(shortTTL - time.Second + expectedDelay)
+		})
+	}
 }
 
 // A forwarded renewal is never confirmed, nor is one that commits after its client has given up.
@@ -154,7 +203,7 @@ func TestDeniedRenewalDoesNotExtendALease(t *testing.T) {
 		c.sleep(shortTTL)
 		renewer.BeginRenewal(1)
 		c.sleep(2 * time.Second)
-		renewer.ConfirmRenewal(1, new(Stream))
+		renewer.answerRenewal(1, nil)
 		c.requireExpiryBetween(0, expiryMargin)
 	})
 }

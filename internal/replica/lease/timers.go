@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 	"github.com/nilvane/tailrace/internal/state"
 )
 
@@ -39,10 +40,13 @@ type timer struct {
 	committedAfter time.Duration
 	// firstRenewedAt is the scheduler time at which this member started or applied the first renewal. It is never until then.
 	firstRenewedAt time.Duration
-	// stream carried the last confirmed renewal, or is nil. It and hasOpenRenewal outlast
-	// the apply of a renewal, because one that commits late does not bring its client back.
-	stream         *Stream
-	hasOpenRenewal bool
+	// requestedAt is the scheduler time of the last BeginRenewal, or at which this member learned of the lease.
+	requestedAt time.Duration
+	// origin is the stream of the last confirmed renewal, the connection of the grant, or nil. It and the next two
+	// fields outlast the apply of a renewal, because one that commits late does not bring its client back.
+	origin           *renewalpath.Span
+	openRenewalCount int32
+	isUnconfirmed    bool
 	// class may be outdated until the TTL has ended.
 	class      timerClass
 	queueIndex int
@@ -128,7 +132,7 @@ func (s *timerSet) update(changes state.LeaseChanges, bounds *commitBounds) (for
 			continue
 		}
 		if t == nil {
-			t = &timer{firstRenewedAt: never}
+			t = &timer{firstRenewedAt: never, requestedAt: s.serving.advancedAt}
 			s.timers[change.ID] = t
 		} else {
 			t.firstRenewedAt = min(t.firstRenewedAt, s.serving.advancedAt)
