@@ -1,8 +1,8 @@
 package api
 
 import (
-	"strings"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"

@@ -25,9 +25,10 @@ type backlog struct {
 }
 
 func (b *backlog) add(message outgoingMessage) {
+	firstIndex := len(b.buffers)
 	b.buffers = append(append(b.buffers, mem.SliceBuffer(bytes.Clone(message.head))), message.buffers...)
 	length := len(message.head) + message.buffers.Len()
-	b.account.Charge(int64(length))
+	b.account.ChargeBuffers(b.buffers[firstIndex:])
 	b.messageLengths, b.byteCount = append(b.messageLengths, length), b.byteCount+length
 }
 
@@ -43,7 +44,7 @@ func (b *backlog) moveTo(output []byte, length int) []byte {
 		output = append(output, data[:count]...)
 		length, b.offset = length-count, b.offset+count
 		if count == len(data) {
-			b.account.Release(int64(b.buffers[0].Len()))
+			b.account.ReleaseBuffers(b.buffers[:1])
 			b.buffers[0].Free()
 			b.buffers[0] = nil
 			b.buffers, b.offset = b.buffers[1:], 0
@@ -53,7 +54,7 @@ func (b *backlog) moveTo(output []byte, length int) []byte {
 }
 
 func (b *backlog) discard() {
-	b.account.Release(int64(b.buffers.Len()))
+	b.account.ReleaseBuffers(b.buffers)
 	b.buffers.Free()
 	b.buffers, b.messageLengths, b.byteCount = nil, nil, 0
 }

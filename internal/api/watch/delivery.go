@@ -96,11 +96,16 @@ func waitAfterFailedFetch(ctx context.Context, err error) (mustRepeat bool) {
 // deliver sends w's events in a prefix of span, and returns the rest of span.
 func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (rest revisionSpan, err error) {
 	// A client that does not read must not be given more, on any of its streams.
-	if account := &s.client.Responses; !account.IsWithinShare() {
-		if err := account.Reserve(ctx, 1); err != nil {
+	if account := &s.client.Responses; s.needsMemory || !account.IsWithinShare() {
+		byteCount := int64(1)
+		if s.needsMemory {
+			byteCount += maxUncheckedEventBytes // The connection's allowance does not cover it.
+		}
+		if err := account.Reserve(ctx, byteCount); err != nil {
 			return revisionSpan{}, err
 		}
-		account.Release(1)
+		account.Release(byteCount)
+		s.needsMemory = false
 	}
 	c := &s.collector
 	defer c.reset()
@@ -127,6 +132,10 @@ func (s *stream) deliver(ctx context.Context, w *watcher, span revisionSpan) (re
 	rest = revisionSpan{first: c.span.last + 1, last: span.last}
 	release := func() {}
 	isLarge := c.events.Len() > maxUncheckedEventBytes
+	// Many streams that one revision wakes would otherwise overdraw the pool, and the transport would reset calls.
+	if s.needsMemory = isLarge && s.client.Responses.IsPoolFull(); s.needsMemory {
+		return span, nil
+	}
 	if c.hasRead || isLarge {
 		release = s.holdEvents(c.events)
 	}

@@ -46,9 +46,8 @@ func (h *Hub) reserveRead(ctx context.Context) (release func(), err error) {
 // holdEvents charges for events that are large or were read under reserveRead, because Connection.Send may wait
 // before the transport charges them. The stream must not wait for memory until it calls release.
 func (s *stream) holdEvents(events mem.BufferSlice) (release func()) {
-	byteCount := int64(events.Len())
-	s.client.Responses.Charge(byteCount)
-	return func() { s.client.Responses.Release(byteCount) }
+	s.client.Responses.ChargeBuffers(events)
+	return func() { s.client.Responses.ReleaseBuffers(events) }
 }
 
 // readHistory completes query with keys and options, and returns the events that options selects, with their encodings.

@@ -92,6 +92,8 @@ type stream struct {
 	// sentRevision is the highest Revision of a sent response with events.
 	sentRevision          int64
 	hasIncompleteResponse bool
+	// needsMemory is set once a large response has found the memory for responses full.
+	needsMemory bool
 	// The remaining fields are buffers that each round of delivery reuses.
 	deliveries []delivery
 	collector  collector

@@ -159,7 +159,9 @@ func (c *Clients) GetStatistics() Statistics {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return Statistics{
-		RequestBytes: c.requests.usedBytes.Load() + c.reserve.usedBytes.Load(), StreamBytes: c.streams.usedBytes.Load(), ResponseBytes: c.responses.usedBytes.Load(),
+		RequestBytes: c.requests.usedBytes.Load() + c.reserve.usedBytes.Load(), StreamBytes: c.streams.usedBytes.Load(),
+		// A shared buffer may be within the allowances of several accounts.
+		ResponseBytes:   max(c.responses.usedBytes.Load(), 0),
 		ConnectionCount: len(c.regular) + len(c.spare), TrialCount: c.trialCount.Load(),
 		RefusedConnectionCount: c.refusedCount.Load(), EvictedConnectionCount: c.evictedCount.Load(), ResetCallCount: c.resetCount.Load(),
 	}

@@ -35,6 +35,7 @@ type pool struct {
 	// waiterCount counts the accounts with a waiting Reserve, and starvedCount
 	// those of them that are within their share.
 	waiterCount, starvedCount atomic.Int64
+	sharedBuffers             sharedBuffers
 
 	mutex sync.Mutex
 	// released is closed and replaced after usedBytes falls.
@@ -42,7 +43,7 @@ type pool struct {
 }
 
 func newPool(capacityBytes int64) *pool {
-	return &pool{capacityBytes: capacityBytes, released: make(chan struct{})}
+	return &pool{capacityBytes: capacityBytes, released: make(chan struct{}), sharedBuffers: sharedBuffers{referenceCounts: map[bufferKey]int{}}}
 }
 
 func (p *pool) getFreeBytes() int64 { return p.capacityBytes - p.usedBytes.Load() }
@@ -87,6 +88,11 @@ func isWithinShare(heldBytes, freeBytes int64) bool {
 	return getPooledBytes(heldBytes) <= max(freeBytes, 0)/2
 }
 
+// limitFreeBytes keeps a share at a third of the pool, although the pool counts a shared buffer only once.
+func (a *Account) limitFreeBytes(heldBytes, freeBytes int64) int64 {
+	return min(freeBytes, a.pool.capacityBytes-getPooledBytes(heldBytes))
+}
+
 func (a *Account) isHostWithinShare(heldBytes, freeBytes int64) bool {
 	if heldBytes <= allowanceBytes {
 		freeBytes *= 2
@@ -117,9 +123,9 @@ func (a *Account) TryCharge(byteCount int64) bool {
 		if change > 0 {
 			usedBytes := a.pool.usedBytes.Load()
 			freeBytes := a.pool.capacityBytes - usedBytes
-			sharedBytes := freeBytes
+			sharedBytes := a.limitFreeBytes(heldBytes, freeBytes)
 			if a.pool.prefersSmallCharges && byteCount <= maxSmallChargeBytes {
-				sharedBytes += freeBytes / 4
+				sharedBytes += sharedBytes / 4
 			}
 			if change > freeBytes || !isWithinShare(heldBytes, sharedBytes) || !a.isHostWithinShare(heldBytes, sharedBytes) {
 				return false
@@ -178,7 +184,7 @@ func (a *Account) reserveInTurn(ctx context.Context, byteCount int64, turn chan 
 // IsWithinShare reports whether the account may grow.
 func (a *Account) IsWithinShare() bool {
 	heldBytes := a.heldBytes.Load()
-	return heldBytes <= allowanceBytes || isWithinShare(heldBytes, a.pool.getFreeBytes())
+	return heldBytes <= allowanceBytes || isWithinShare(heldBytes, a.limitFreeBytes(heldBytes, a.pool.getFreeBytes()))
 }
 
 // IsFarBeyondShare reports whether the account, without the caller's ownBytes, holds clearly more than
@@ -191,6 +197,9 @@ func (a *Account) IsFarBeyondShare(ownBytes int64) bool {
 func (a *Account) IsOverdrawn() bool {
 	return a.heldBytes.Load() > allowanceBytes && a.pool.getFreeBytes() < -a.pool.capacityBytes/2
 }
+
+// IsPoolFull reports whether Charge has used up the pool.
+func (a *Account) IsPoolFull() bool { return a.pool.getFreeBytes() <= 0 }
 
 // IsPoolContended reports whether more than half of the pool is used.
 func (a *Account) IsPoolContended() bool { return a.pool.getFreeBytes() < a.pool.capacityBytes/2 }
