@@ -1,0 +1,11 @@
+# 11.23 One flooding stream delayed the expiries of other clients
+
+Status: fixed. Found by an independent model's check of release 0.4.
+
+**How it showed.** Beside a stream with 30,000 leases on a slow store, an abandoned lease of 5 s from another connection lasted over 62 s (`remaining/renewal-flood-delays-expiry`).
+
+**Cause.** Unread requests on any stream gave the failover period to every lease that no stream had renewed yet.
+
+**Fix.** They [concern only](../renewal-path.md) the leases of that stream, those granted on its connection, and those last renewed before it opened. The lease then lasted 9 s, on a store of 600-1,200 ms.
+
+**Tests.** `TestUnreadStreamMayHoldTheFirstRenewalOfItsConnection` in `internal/replica/lease`, and `TestScopeAndDurationOfObstructions` in `internal/base/renewalpath`.
