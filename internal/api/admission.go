@@ -65,9 +65,9 @@ func (s *Server) waitForAdmission(ctx context.Context, demand admission.Demand) 
 }
 
 // waitForHandshake paces the TLS handshakes of the present Server, if there is one.
-func (l *Listener) waitForHandshake(ctx context.Context, conn net.Conn) error {
+func (l *Listener) waitForHandshake(ctx context.Context, conn net.Conn, signatureTime time.Duration) error {
 	server := l.getServer()
-	demand := admission.Demand{admission.Handshakes: admission.HandshakeCost}
+	demand := admission.Demand{admission.Handshakes: admission.GetHandshakeCost(signatureTime)}
 	if server == nil || server.admission.TryAdmit(&demand) {
 		return nil
 	}

@@ -255,3 +255,9 @@ func TestCallerIsItsUserOnlyWithValidCredentials(t *testing.T) {
 	require.Equal(t, admission.Client{User: "alice"}, getClient(token))
 	require.Equal(t, admission.Client{Host: netip.MustParseAddr("127.0.0.2")}, getClient(token[:len(token)/2]))
 }
+
+func TestHandshakePaysForItsSignature(t *testing.T) {
+	f, _ := startSecureFixture(t)
+	require.NoError(t, f.postOverHTTP1("/health", ""))
+	require.Greater(t, f.getGate(admission.Handshakes).PassedCost, admission.HandshakeCost)
+}

@@ -100,7 +100,7 @@ func TestAdmittedClientRenewsWhileAllPoolsAreFull(t *testing.T) {
 func TestWaitsAndRefusalsOfReturningClientsGiveTheFailoverPeriod(t *testing.T) {
 	t.Parallel()
 	for name, obstruct := range map[string]func(*testing.T, *fixture){
-		"handshake": func(t *testing.T, f *fixture) {
+		"handshake": func(_ *testing.T, f *fixture) {
 			f.server.admission.BlockGate(admission.Handshakes)
 			f.dial().Connect()
 		},

@@ -43,7 +43,7 @@ const (
 	// linkSampleInterval bounds the cost of reading the state of sockets.
 	linkSampleInterval = 50 * time.Millisecond
 
-	// The processor time of a TLS handshake, and of a watch that is created and catches up.
+	// The processor time of a TLS handshake without its signature, and of a watch that is created and catches up.
 	handshakeTime     = time.Millisecond
 	watchCreationTime = 100 * time.Microsecond
 	// setupShare is the part of the processors that each of those gets at once, and keeps under any load.
@@ -59,6 +59,11 @@ const (
 	HandshakeCost     = int64(handshakeTime / time.Microsecond)
 	WatchCreationCost = int64(watchCreationTime / time.Microsecond)
 )
+
+// GetHandshakeCost returns the cost of a handshake whose signature takes signatureTime.
+func GetHandshakeCost(signatureTime time.Duration) int64 {
+	return HandshakeCost + signatureTime.Microseconds()
+}
 
 // sample holds what the member measures at one time.
 type sample struct {

@@ -32,7 +32,8 @@ type TLSOptions struct {
 	MinVersion, MaxVersion uint16
 	CipherSuites           []uint16
 	// WaitForHandshake, if set, paces the handshakes. It runs after the client's first message.
-	WaitForHandshake func(context.Context, net.Conn) error
+	// signatureTime is the processor time that the server's key adds to each.
+	WaitForHandshake func(ctx context.Context, conn net.Conn, signatureTime time.Duration) error
 }
 
 // Certificates has the files as they are at each handshake.
@@ -51,7 +52,8 @@ type parsedFiles struct {
 	serverExpiry, trustedCAExpiry    time.Time
 	revoked                          revokedSerials
 	// trustedKeys has the encoded public key of each trusted CA.
-	trustedKeys map[string]bool
+	trustedKeys   map[string]bool
+	signatureTime time.Duration
 }
 
 // LoadCertificates fails if the files are not valid now.
@@ -97,7 +99,7 @@ func (c *Certificates) newListenerConfig(servesHTTP2 func() bool) *tls.Config {
 			return nil, err
 		}
 		if wait := c.options.WaitForHandshake; wait != nil {
-			if err := wait(hello.Context(), hello.Conn); err != nil {
+			if err := wait(hello.Context(), hello.Conn, c.getParsedFiles().signatureTime); err != nil {
 				return nil, err
 			}
 		}
@@ -133,7 +135,7 @@ func (c *Certificates) parseFiles(files tlsfiles.Files) (*parsedFiles, error) {
 		config.VerifyConnection = func(state tls.ConnectionState) error { return o.checkClient(state.VerifiedChains[0], revoked) }
 	}
 	authorities := parseCertificates(files.TrustedCAs.Content)
-	parsed := &parsedFiles{config, config.Clone(), findFirstExpiry(parseCertificates(files.Certificate.Content)), findFirstExpiry(authorities), revoked, map[string]bool{}}
+	parsed := &parsedFiles{config, config.Clone(), findFirstExpiry(parseCertificates(files.Certificate.Content)), findFirstExpiry(authorities), revoked, map[string]bool{}, measureSignatureTime(certificate.PrivateKey)}
 	for _, authority := range authorities {
 		parsed.trustedKeys[string(authority.RawSubjectPublicKeyInfo)] = true
 	}

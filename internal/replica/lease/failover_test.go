@@ -95,9 +95,9 @@ func openIdleStream(path *renewalpath.Monitor) *renewalpath.Span {
 	return stream
 }
 
-func (m *member) answerRenewal(id int64, stream *renewalpath.Span) {
-	m.EndRenewal(id)
-	m.ConfirmRenewal(id, stream)
+func (m *member) answerRenewal(stream *renewalpath.Span) {
+	m.EndRenewal(1)
+	m.ConfirmRenewal(1, stream)
 }
 
 func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
@@ -112,11 +112,11 @@ func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
 	}{
 		"answered renewal":       {func(scenario) {}, 0},
 		"other stream evicted":   {func(s scenario) { s.other.Refuse() }, 0},
-		"answer on a new stream": {func(s scenario) { s.own.Refuse(); s.BeginRenewal(1); s.answerRenewal(1, openIdleStream(s.path)) }, 0},
+		"answer on a new stream": {func(s scenario) { s.own.Refuse(); s.BeginRenewal(1); s.answerRenewal(openIdleStream(s.path)) }, 0},
 		"other stream unread":    {func(s scenario) { s.other.Hold() }, 0},
 		"unread stream":          {func(s scenario) { s.own.Hold() }, DefaultFailoverPeriod},
 		"unanswered renewal":     {func(s scenario) { s.BeginRenewal(1) }, DefaultFailoverPeriod},
-		"one of two answered":    {func(s scenario) { s.BeginRenewal(1); s.BeginRenewal(1); s.answerRenewal(1, s.own) }, DefaultFailoverPeriod},
+		"one of two answered":    {func(s scenario) { s.BeginRenewal(1); s.BeginRenewal(1); s.answerRenewal(s.own) }, DefaultFailoverPeriod},
 		"evicted stream":         {func(s scenario) { s.own.Refuse() }, DefaultFailoverPeriod},
 		"refused stream":         {func(s scenario) { openIdleStream(s.path).End() }, DefaultFailoverPeriod},
 		"waiting connection":     {func(s scenario) { s.path.StartConnection() }, DefaultFailoverPeriod},
@@ -131,7 +131,7 @@ func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
 				renewer.BeginRenewal(1)
 				c.renewFor(time.Second, time.Second)
 				c.sleep(time.Second)
-				renewer.answerRenewal(1, own)
+				renewer.answerRenewal(own)
 				test.act(scenario{renewer, path, own, other})
 				c.requireExpiryAfter(shortTTL - time.Second + test.expectedDelay)
 			})
@@ -203,7 +203,7 @@ func TestDeniedRenewalDoesNotExtendALease(t *testing.T) {
 		c.sleep(shortTTL)
 		renewer.BeginRenewal(1)
 		c.sleep(2 * time.Second)
-		renewer.answerRenewal(1, nil)
+		renewer.answerRenewal(nil)
 		c.requireExpiryBetween(0, expiryMargin)
 	})
 }
