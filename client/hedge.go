@@ -131,7 +131,7 @@ func (h *hedger) getLastLatency(kind callKind) time.Duration {
 }
 
 // takeCredit reports whether a late call may be hedged. A hedge is free if the call's member
-// isSilent, because it then replaces the first copy instead of adding to it.
+// isSilent, also in an overload, because it then replaces the first copy instead of adding to it.
 func (h *hedger) takeCredit(kind callKind, isSilent, mayUseReserve bool) bool {
 	cost, maxDebt := hedgeCost, maxHedgeCredit
 	if isSilent {
@@ -142,7 +142,7 @@ func (h *hedger) takeCredit(kind callKind, isSilent, mayUseReserve bool) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	debt := h.selectDebt(kind)
-	if h.isDisabled || *debt+cost > maxDebt || time.Since(h.overloadedAt) < overloadPause {
+	if h.isDisabled || *debt+cost > maxDebt || !isSilent && time.Since(h.overloadedAt) < overloadPause {
 		return false
 	}
 	*debt += cost

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -152,4 +153,25 @@ func TestRecordedErrorOfHedgeEndsCall(t *testing.T) {
 		_, err := cluster.Put(ctx, "key", "value")
 		require.ErrorIs(t, err, rpctypes.ErrLeaseNotFound)
 	})
+}
+
+func TestRefusalOfOneCallerLeavesTheHedgesOfAnother(t *testing.T) {
+	var latency time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		var hasStalled atomic.Bool
+		cluster := startCluster(t, withHedging, func(ctx context.Context, _ int) (int64, error) {
+			if metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)[0] == "limited" {
+				return 0, rpctypes.ErrGRPCRequestTooManyRequests
+			} else if !hasStalled.Swap(true) {
+				<-ctx.Done()
+			}
+			return 1, ctx.Err()
+		})
+		_, err := cluster.Put(metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, "limited"), "key", "value")
+		require.ErrorIs(t, err, rpctypes.ErrTooManyRequests)
+		startTime := time.Now()
+		testassert.RequireOK(cluster.Put(metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, "other"), "key", "value"))(t)
+		latency = time.Since(startTime)
+	})
+	assert.LessOrEqual(knownbug.ExpectFailure(t, "15.2"), latency, 500*time.Millisecond, "the simulated time exceeds twice the hedge delay")
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -45,4 +46,12 @@ func TestHedgeDoesNotTouchResponseOfFirstCopy(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, response.conflictCount.Load())
 	})
+}
+
+func TestRefusalOfOneCallLeavesTheHedgesForSilentMembers(t *testing.T) {
+	var h hedger
+	h.observeResult(write, 0, rpctypes.ErrGRPCRequestTooManyRequests)
+	h.overloadedAt = h.overloadedAt.Add(time.Hour) // The pause outlasts the test.
+	require.False(t, h.takeCredit(write, false, true))
+	require.True(t, h.takeCredit(write, true, true))
 }
