@@ -101,6 +101,8 @@ type progressStream struct {
 	inherited map[resumeRequest][]watchPosition
 	pending   []watchPosition
 	byID      map[int64]*watchPosition
+	// resumedAt is when the stream was opened, or a watch from inherited was last requested.
+	resumedAt time.Time
 	// tracksPositions is set once the member has confirmed watchPositionsKey.
 	tracksPositions bool
 	// replay, unless nil, is the next response. Only RecvMsg uses it.
@@ -116,7 +118,7 @@ type progressStream struct {
 func newProgressStream(ownerCtx context.Context, conn *grpc.ClientConn, stream grpc.ClientStream, cancel context.CancelCauseFunc, placement *watchPlacement) *progressStream {
 	s := &progressStream{
 		ClientStream: stream, ownerCtx: ownerCtx, owner: streamOwner{conn, ownerCtx.Done()}, cancel: cancel, placement: placement,
-		progressed: make(chan struct{}, 1), byID: map[int64]*watchPosition{},
+		progressed: make(chan struct{}, 1), byID: map[int64]*watchPosition{}, resumedAt: time.Now(),
 	}
 	outgoing, _ := metadata.FromOutgoingContext(ownerCtx)
 	s.showsCreationEvents = len(outgoing[watchPositionsKey]) > 0
@@ -176,7 +178,7 @@ func (s *progressStream) observeRequest(request *pb.WatchRequest) *pb.WatchReque
 	position := watchPosition{resumeRequest: resumeRequest{string(create.Key), string(create.RangeEnd), fmt.Sprint(create.Filters), create.StartRevision, create.PrevKv}}
 	if positions := s.inherited[position.resumeRequest]; len(positions) > 0 {
 		s.inherited[position.resumeRequest], position = positions[1:], positions[0]
-		position.hiddenRevision, request = 0, proto.CloneOf(request)
+		position.hiddenRevision, request, s.resumedAt = 0, proto.CloneOf(request), time.Now()
 		create = request.GetCreateRequest()
 		create.StartRevision, create.Filters = position.getResumeRevision(), append(create.Filters, ResumedWatchFilter)
 	}
@@ -297,13 +299,15 @@ func (s *progressStream) observeProgress(clusterID uint64, revision int64) (isFo
 			isForCaller = false
 		}
 	}
+	hasAllPositions := true
 	for _, position := range s.byID {
 		position.clusterID, position.emptyRevision = clusterID, max(position.emptyRevision, revision)
 		if isForCaller {
 			position.advanceTo(revision)
 		}
+		hasAllPositions = hasAllPositions && position.startRevision > 0
 	}
-	if isForCaller {
+	if hasAllPositions {
 		s.placement.observeProgress()
 	}
 	if len(s.pending) == 0 {
@@ -322,7 +326,8 @@ func (s *progressStream) runProgressRequests(ctx context.Context) {
 		case <-ticker.C:
 		}
 		s.mutex.Lock()
-		if len(s.pending) == 0 {
+		// clientv3 resumes one watch at a time, so none is pending between two of them.
+		if len(s.pending) == 0 && time.Since(s.resumedAt) > maxResumeAge {
 			s.inherited = nil // The rest were canceled.
 		}
 		isDue := time.Since(s.callerRequestTime) >= progressInterval

@@ -471,3 +471,37 @@ func TestFinalProgressIsHiddenAndAdvancesOnlyItsWatch(t *testing.T) {
 		require.EqualValues(t, 10, c.startWatch("other", 10))
 	})
 }
+
+func TestLongResumptionKeepsPositions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		keys := []string{"a", "b", "c"}
+		for _, key := range keys {
+			c.startWatch(key, 10)
+		}
+		c.revision.Store(50)
+		time.Sleep(6 * time.Second)
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		for _, key := range keys {
+			require.EqualValues(t, 50, c.startWatch(key, 10), key)
+			time.Sleep(6 * time.Second)
+		}
+	})
+}
+
+func TestOldStreamMovesIfAllItsWatchesHavePositions(t *testing.T) {
+	for startRevision, isMoveExpected := range map[int64]bool{10: true, 0: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startWatchCluster(t, client.Options{Zone: "2"})
+			endpoints := c.Endpoints()
+			c.SetEndpoints(endpoints[0])
+			c.openStream()
+			c.startWatch("key", startRevision)
+			time.Sleep(10 * time.Minute)
+			c.SetEndpoints(endpoints...)
+			time.Sleep(time.Minute)
+			require.Equal(t, isMoveExpected, c.stream.Context().Err() != nil, startRevision)
+		})
+	}
+}
