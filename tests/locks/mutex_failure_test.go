@@ -29,9 +29,15 @@ type callFaults struct {
 	lateCalls      chan func(context.Context) error
 	// isBlocking makes each call of the KV and Election services wait for the end of its context.
 	isBlocking atomic.Bool
+	// The call that reduces remainingCallCount to 0 runs cancelCall first.
+	remainingCallCount atomic.Int64
+	cancelCall         context.CancelFunc
 }
 
 func (f *callFaults) intercept(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if f.remainingCallCount.Add(-1) == 0 {
+		f.cancelCall()
+	}
 	if f.isBlocking.Load() && (strings.Contains(method, ".KV/") || strings.Contains(method, ".Election/")) {
 		<-ctx.Done()
 		return status.FromContextError(ctx.Err()).Err()
@@ -141,5 +147,26 @@ func TestWaitersOfMutexTakeTurnsAndNoticeTheirSessionsEnd(t *testing.T) {
 		require.NoError(t, <-results[2])
 		require.True(t, checkOwnership(ctx, t, etcd, mutexes[2]))
 		require.NoError(t, mutexes[2].Unlock(ctx))
+	})
+}
+
+func TestFailedLockOfTheOwnerKeepsItsKey(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, faults *callFaults) {
+		m := client.NewMutex(newSession(t, etcd), "name")
+		require.NoError(t, m.Lock(ctx))
+		// The second Lock is canceled in each of its calls in turn, until it needs no further one.
+		for callCount := int64(1); ; callCount++ {
+			lockCtx, cancel := context.WithCancel(ctx)
+			faults.cancelCall = cancel
+			faults.remainingCallCount.Store(callCount)
+			err := m.Lock(lockCtx)
+			faults.remainingCallCount.Store(0)
+			cancel()
+			require.True(t, checkOwnership(ctx, t, etcd, m), "after a cancellation in call %d", callCount)
+			if err == nil {
+				break
+			}
+		}
+		require.NoError(t, m.Unlock(ctx))
 	})
 }
