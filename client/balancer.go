@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -232,6 +233,10 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	result := balancer.PickResult{SubConn: member.conn}
 	if selected.isLockAttempt && p.hasSeveralEndpoints && member.health.getStatus(time.Time{}).offersSingleAttempt {
 		result.Metadata = metadata.Pairs(LockSingleAttemptKey, "true")
+	}
+	// A single proxy tracks the revision itself.
+	if tracker, isRead := info.Ctx.Value(proxiedReadKey{}).(*RevisionTracker); isRead && p.hasSeveralEndpoints && !member.health.isDescribed() {
+		result.Metadata = metadata.Pairs(SeenRevisionKey, strconv.FormatInt(tracker.GetHighest(), 10))
 	}
 	return result, nil
 }

@@ -24,6 +24,9 @@ import (
 const (
 	RequestIDKey   = "tailrace-request-id"
 	MinRevisionKey = "tailrace-min-revision"
+	// SeenRevisionKey is MinRevisionKey for a default read that a proxy's stale-read listener makes a stale one. Every
+	// other server ignores it, because a default read must also reach a new cluster whose revisions are lower.
+	SeenRevisionKey = "tailrace-seen-revision"
 	// LockAttemptsKey lists the ID of each attempt of a Lock or Campaign call, the present one last.
 	LockAttemptsKey = "tailrace-lock-attempts"
 	// LockRepeatableKey marks a Lock or Campaign call whose caller chose the request ID, and may use it again.

@@ -34,6 +34,9 @@ type RevisionTracker struct {
 // trackerKey passes the tracker from a stale read to the picker.
 type trackerKey struct{}
 
+// proxiedReadKey passes the tracker from a default read to the picker. A proxy's stale-read listener makes that read a stale one.
+type proxiedReadKey struct{}
+
 // observeSelectedCluster is needed because a new cluster answers no read that waits for the revision of the old one.
 func (t *RevisionTracker) observeSelectedCluster(clusterID uint64) {
 	t.mutex.Lock()
@@ -58,6 +61,13 @@ func (t *RevisionTracker) GetHighest() int64 {
 	return t.highest
 }
 
+// GetHighestWithCluster also returns the ID of the cluster that has issued the revision, or 0 if that is unknown.
+func (t *RevisionTracker) GetHighestWithCluster() (revision int64, clusterID uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.highest, t.clusterID
+}
+
 func (t *RevisionTracker) observeResponse(response any) {
 	if chunk, ok := response.(*pb.RangeStreamResponse); ok {
 		response = chunk.GetRangeResponse()
@@ -76,6 +86,8 @@ func (t *RevisionTracker) observeResponse(response any) {
 func (t *RevisionTracker) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	if allowsStaleRead(request) {
 		ctx = t.prepareStaleRead(ctx)
+	} else if method == pb.KV_Range_FullMethodName {
+		ctx = context.WithValue(ctx, proxiedReadKey{}, t)
 	}
 	err := invoke(ctx, method, request, response, conn, options...)
 	if err == nil {

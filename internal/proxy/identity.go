@@ -76,6 +76,9 @@ func (p *proxy) newForwardedCall(ctx context.Context) (forwardedCall, error) {
 			outgoing[key] = values
 		}
 	}
+	if seen := metadata.ValueFromIncomingContext(ctx, client.SeenRevisionKey); len(seen) > 0 && getCaller(ctx).isReadOnly {
+		outgoing.Append(client.MinRevisionKey, seen...)
+	}
 	for key, values := range outgoing {
 		for _, value := range values {
 			// HTTP allows such a value, but gRPC would fail the call with an error that looks like a member's.

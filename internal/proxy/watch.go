@@ -71,8 +71,9 @@ type watcher struct {
 type pendingRequest struct {
 	*pb.WatchRequest
 	upstreamID int64
-	// minRevision is the highest revision that the caller may have seen before the request.
+	// minRevision is the highest revision that the caller may have seen before the request, in the cluster with clusterID.
 	minRevision     int64
+	clusterID       uint64
 	priorCompaction *compaction
 }
 
@@ -246,7 +247,8 @@ func (s *watchStream) sendCancelRequest(upstreamID int64) {
 
 func (s *watchStream) handleRequest(request *pb.WatchRequest) error {
 	s.lastUpstreamID++
-	s.pending = append(s.pending, pendingRequest{request, s.lastUpstreamID, s.proxy.revisions.GetHighest(), s.proxy.lastCompaction.Load()})
+	minRevision, clusterID := s.proxy.revisions.GetHighestWithCluster()
+	s.pending = append(s.pending, pendingRequest{request, s.lastUpstreamID, minRevision, clusterID, s.proxy.lastCompaction.Load()})
 	if create := request.GetCreateRequest(); create != nil {
 		s.sendCreateRequest(create, s.lastUpstreamID, create.StartRevision)
 	}
@@ -276,6 +278,9 @@ func (s *watchStream) runLocalRequests() error {
 func (s *watchStream) takePending() pendingRequest {
 	request := s.pending[0]
 	s.pending[0], s.pending = pendingRequest{}, s.pending[1:]
+	if request.clusterID != 0 && request.clusterID != s.header.GetClusterId() {
+		request.minRevision = 0 // The stream's cluster may never reach it.
+	}
 	return request
 }
 

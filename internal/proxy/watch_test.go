@@ -278,3 +278,22 @@ func TestMembersCanTellConnectionsApart(t *testing.T) {
 		require.NotEqual(t, getNumber(first), getNumber(dial()))
 	})
 }
+
+func TestNewWatchIgnoresTheRevisionOfAnotherCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		member, dial := startProxy(t)
+		conn := dial()
+		// The first stream shows the proxy a high revision of the old cluster.
+		for _, header := range []*pb.ResponseHeader{{ClusterId: 1, Revision: 1000}, {ClusterId: 2, Revision: 2}} {
+			caller := testassert.RequireOK(pb.NewWatchClient(conn).Watch(t.Context()))(t)
+			f := &watchFixture{member, conn, caller, <-member.streams}
+			f.requestWatch(&pb.WatchCreateRequest{})
+			id := f.receiveUpstream(func(request *pb.WatchRequest) bool { return request.GetCreateRequest() != nil }).GetCreateRequest().WatchId
+			require.NoError(t, f.upstream.SendMsg(&pb.WatchResponse{Header: header, WatchId: id, Created: true}))
+			require.Equal(t, header.Revision, f.receiveResponse().Header.Revision)
+			event := &mvccpb.Event{Kv: &mvccpb.KeyValue{ModRevision: header.Revision + 1}}
+			require.NoError(t, f.upstream.SendMsg(&pb.WatchResponse{Header: header, WatchId: id, Events: []*mvccpb.Event{event}}))
+			require.Equal(t, []int64{header.Revision + 1}, f.receiveRevisions())
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -106,4 +107,25 @@ func BenchmarkStaleReadListener(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestGoClientNeverGoesBackBetweenStaleReadListeners(t *testing.T) {
+	ctx := startTest(t)
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	_, first := startStaleReadProxy(t, c)
+	_, second := startStaleReadProxy(t, c)
+	// The shared tracker stands for a response of a member that is ahead: another cluster supplies a higher revision.
+	var revisions client.RevisionTracker
+	connect := func(endpoints ...string) *clientv3.Client {
+		return testcluster.NewClient(t, clientv3.Config{Endpoints: endpoints, DialOptions: client.DialOptions(client.Options{Revisions: &revisions})})
+	}
+	reader, ahead := connect(first.Endpoints()[0], second.Endpoints()[0]), connect(testcluster.Start(t, testcluster.Options{MemberCount: 1}).Endpoints()...)
+	seenRevision := testassert.RequireOK(ahead.Put(ctx, "key", "value"))(t).Header.Revision
+
+	shortCtx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	response, err := reader.Get(shortCtx, "key")
+	require.Error(t, err, "a read after revision %d returned %v", seenRevision, response)
+	testassert.RequireOK(c.NewClient().Put(ctx, "key", "value"))(t)
+	require.Equal(t, seenRevision, testassert.RequireOK(reader.Get(ctx, "key"))(t).Header.Revision)
 }
