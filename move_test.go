@@ -28,7 +28,7 @@ func TestMemberFollowsMove(t *testing.T) {
 		Target: testassert.RequireOK(devcluster.OpenStore(t.Context(), store.Endpoint, store.URL+"-moved", "test"))(t),
 		Logger: slog.New(slog.DiscardHandler),
 	}))(t)
-	testassert.RequireOK(plan.Run(t.Context()))(t)
+	require.NoError(t, plan.Run(t.Context()))
 
 	// The client repeats a read, and only a member that uses the target can answer it.
 	read := testassert.RequireOK(client.Get(t.Context(), "key"))(t)

@@ -43,10 +43,21 @@ func newLogStoresCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		source, err := flags.openSource(ctx)
+		if err != nil {
+			return err
+		}
+		if err := source.CheckUnsealed(); err != nil {
+			return fmt.Errorf("%s: %w", store.Location(), err)
+		}
+		chains, err := source.LogStore.ListChains(ctx)
+		if err != nil {
+			return err
+		}
 		if err := cluster.CheckLogStores(ctx, store, logStores, *durability, slog.Default()); err != nil {
 			return err
 		}
-		if err := cluster.ReplaceLogStores(ctx, store, logStores, *policy); err != nil {
+		if err := cluster.ReplaceLogStores(ctx, store, source.Identity, chains, logStores, *policy); err != nil {
 			return fmt.Errorf("%s: %w", store.Location(), err)
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), "Members will continue the log in these log stores; `tailrace status` shows when they have.")

@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/nilvane/tailrace/internal/objectstore/backends"
 	"github.com/nilvane/tailrace/internal/ops/move"
@@ -24,14 +26,20 @@ func newMoveCommand() *cobra.Command {
 	logStoreURLs := addLogStoreFlag(command)
 	var source storeFlags
 	source.addSourceFlags(command.Flags())
+	command.Flags().StringVar(&source.options.S3.Encryption, "from-s3-encryption", "", "--s3-encryption for --from; \"\" requests none (default: that of --store, unless another --from-* flag is set)")
+	command.Flags().StringVar(&source.options.S3.KMSKeyID, "from-s3-kms-key-id", "", "--s3-kms-key-id for --from (default: that of --store, unless another --from-* flag is set)")
 	command.Flags().Lookup("from").Usage = "the cluster's present bucket and prefix, as a `URL` like that of --store (required)"
 	command.Flags().Lookup("store").Usage = "the empty prefix to move to, as a `URL`: s3://BUCKET/PREFIX, az://ACCOUNT/CONTAINER/PREFIX or gs://BUCKET/PREFIX (required)"
 	cobra.CheckErr(command.MarkFlagRequired("from"))
 	isConfirmed := command.Flags().Bool("yes", false, "move the cluster, which cannot be undone")
+	acceptsGap := command.Flags().Bool("accept-gap", false, "if earlier log stores of --from are unreachable, move without their part of the recovery window")
+	workDirectory := addWorkDirectoryFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		ctx, output := command.Context(), command.OutOrStdout()
 		config := move.Config{Durability: *durability, Logger: slog.Default(), OpenSourceLog: source.newLogOpener(), OpenTargetLog: target.newLogOpener()}
+		config.AcceptsGap, config.WorkDirectory = *acceptsGap, *workDirectory
 		source.inheritEndpoints(command.Flags(), target.options)
+		inheritEncryption(command.Flags(), &source.options, target.options)
 		if config.Source, err = source.openStore(ctx); err != nil {
 			return fmt.Errorf("--from: %w", err)
 		}
@@ -56,13 +64,17 @@ func newMoveCommand() *cobra.Command {
 			_, err := fmt.Fprintln(output, "Nothing was changed. Add --yes to move the cluster.")
 			return err
 		}
-		sealPosition, err := plan.Run(ctx)
-		if err != nil {
+		if err := plan.Run(ctx); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(output, "Moved cluster %x to %s at log position %d.\nChange --store to %[2]s for every member and tool before you delete %[4]s.\n",
-			plan.Source.Identity.ClusterID, config.Target.Location(), sealPosition, config.Source.Location())
-		return err
+		return plan.WriteResult(ctx, output)
 	}
 	return command
+}
+
+// inheritEncryption applies the defaults of the encryption flags for --from. A key is of no use on another server, or in another region or account.
+func inheritEncryption(flags *pflag.FlagSet, source *backends.Options, target backends.Options) {
+	if !slices.ContainsFunc([]string{"from-s3-encryption", "from-s3-kms-key-id", "from-s3-endpoint", "from-region", "from-profile"}, flags.Changed) {
+		source.S3.Encryption, source.S3.KMSKeyID = target.S3.Encryption, target.S3.KMSKeyID
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -174,8 +175,8 @@ func CheckVacant(ctx context.Context, store objectstore.Backend) error {
 	}
 }
 
-// findForeignKey returns the first key that is not that of a self-test, or "".
-func findForeignKey(ctx context.Context, store objectstore.Store) (string, error) {
+// findForeignKey returns the first key that is neither among ownKeys nor that of a self-test, or "".
+func findForeignKey(ctx context.Context, store objectstore.Store, ownKeys ...string) (string, error) {
 	const pageLength = 100
 	for afterKey := ""; ; {
 		var objects []objectstore.ObjectInfo
@@ -187,7 +188,7 @@ func findForeignKey(ctx context.Context, store objectstore.Store) (string, error
 		}
 		for _, object := range objects {
 			// A console's "create folder" stores an object at the prefix itself.
-			if afterKey = object.Key; object.Key != "" && !objectstore.IsSelfTestKey(object.Key) {
+			if afterKey = object.Key; object.Key != "" && !objectstore.IsSelfTestKey(object.Key) && !slices.Contains(ownKeys, object.Key) {
 				return object.Key, nil
 			}
 		}

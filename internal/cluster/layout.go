@@ -1,17 +1,13 @@
 package cluster
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
-	"strings"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 const (
@@ -93,6 +89,8 @@ type LogMarker struct {
 	ClusterID uint64 `json:"cluster_id,string"`
 	StoreURL  string `json:"log_of"`
 	BucketID  uint64 `json:"bucket_id,string"`
+	// MoveID is the Origin.MoveID that the cluster had, or was about to get, at StoreURL. Members and release 0.4 omit it.
+	MoveID uint64 `json:"move_id,string,omitempty"`
 }
 
 // Encode returns the stored form.
@@ -126,102 +124,4 @@ func DecodeLogLayout(body []byte, clusterID uint64) (LogLayout, error) {
 		return LogLayout{}, fmt.Errorf("%s is not that of cluster %x with a separate log", IdentityKey, clusterID)
 	}
 	return stored.Log, stored.Log.validate()
-}
-
-// CreateLogLayout marks logStores, which must be empty, as those of the cluster clusterID in store. A repeated call returns the same layout.
-// Without logStores, it returns the zero value.
-func CreateLogLayout(ctx context.Context, store objectstore.Backend, logStores []objectstore.Backend, clusterID uint64) (LogLayout, error) {
-	if len(logStores) == 0 {
-		return LogLayout{}, nil
-	}
-	buckets, err := markLogStores(ctx, store, logStores, clusterID)
-	if err != nil {
-		return LogLayout{}, err
-	}
-	// A seeded cluster starts in segment 1.
-	return LogLayout{
-		StoreURL: store.Location().String(), HeadURL: buckets[0].URL, TailURL: buckets[1].URL,
-		InitialChain: Chain{Head: buckets[0], Tail: buckets[1]}, LastInitialSegment: 1,
-	}, nil
-}
-
-// ReplaceLogStores has the members of a cluster with a separate log continue it in logStores. Each is empty, or one of the cluster's.
-func ReplaceLogStores(ctx context.Context, store objectstore.Backend, logStores []objectstore.Backend, policy OverwritePolicy) error {
-	identity, err := Load(ctx, store)
-	if err != nil {
-		return err
-	}
-	if !identity.Log.IsSeparate() {
-		return errors.New("the cluster keeps its log in --store (run `tailrace move` with --log-store to give it log stores)")
-	}
-	if err := identity.Log.CheckStoreURL(store.Location()); err != nil {
-		return err
-	}
-	buckets, err := markLogStores(ctx, store, logStores, identity.ClusterID)
-	if err != nil {
-		return err
-	}
-	return updateIdentity(ctx, store, identity.ClusterID, policy, func(identity *Identity) {
-		if layout := &identity.Log; layout.HeadURL != buckets[0].URL || layout.TailURL != buckets[1].URL {
-			layout.HeadURL, layout.TailURL, layout.Generation = buckets[0].URL, buckets[1].URL, layout.Generation+1
-		}
-	})
-}
-
-// markLogStores writes no marker unless all logStores are usable.
-func markLogStores(ctx context.Context, store objectstore.Backend, logStores []objectstore.Backend, clusterID uint64) (buckets [MaxLogStoreCount]LogBucket, err error) {
-	if err := checkLogLocations(store, logStores); err != nil {
-		return buckets, err
-	}
-	storeURL := store.Location().String()
-	for index, logStore := range logStores {
-		buckets[index].URL = logStore.Location().String()
-		if buckets[index].ID, err = readBucketID(ctx, logStore, clusterID, storeURL); err == nil && buckets[index].ID == 0 {
-			err = CheckVacant(ctx, logStore)
-		}
-		if err != nil {
-			return buckets, fmt.Errorf("log store %s: %w", logStore.Location(), err)
-		}
-	}
-	for index, logStore := range logStores {
-		if buckets[index].ID != 0 {
-			continue
-		}
-		// The occupant may be that of a concurrent call.
-		if err = retry.CreateBounded(ctx, logStore, IdentityKey, LogMarker{clusterID, storeURL, max(rand.Uint64(), 1)}.Encode()); err == nil || errors.Is(err, objectstore.ErrExists) {
-			if buckets[index].ID, err = readBucketID(ctx, logStore, clusterID, storeURL); err == nil && buckets[index].ID == 0 {
-				err = ErrPrefixNotEmpty
-			}
-		}
-		if err != nil {
-			return buckets, fmt.Errorf("log store %s: %w", logStore.Location(), err)
-		}
-	}
-	return buckets, nil
-}
-
-func readBucketID(ctx context.Context, logStore objectstore.Store, clusterID uint64, storeURL string) (uint64, error) {
-	body, err := retry.GetBounded(ctx, logStore, IdentityKey)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	return DecodeBucketID(body, clusterID, storeURL)
-}
-
-func checkLogLocations(store objectstore.Backend, logStores []objectstore.Backend) error {
-	if len(logStores) == 0 || len(logStores) > MaxLogStoreCount {
-		return fmt.Errorf("a log has 1 or %d log stores, not %d", MaxLogStoreCount, len(logStores))
-	}
-	own := store.Location().String() + "/"
-	for _, logStore := range logStores {
-		if other := logStore.Location().String() + "/"; strings.HasPrefix(own, other) || strings.HasPrefix(other, own) {
-			return fmt.Errorf("log store %s overlaps the cluster's prefix %s", logStore.Location(), store.Location())
-		}
-	}
-	if head, tail := logStores[0].Location(), logStores[len(logStores)-1].Location(); len(logStores) > 1 && head.Scheme == tail.Scheme && head.Bucket == tail.Bucket {
-		return fmt.Errorf("log stores %s and %s are in one bucket, so they would fail together", head, tail)
-	}
-	return nil
 }

@@ -64,7 +64,7 @@ func TestReplacementAndRotationKeepEachOthersChange(t *testing.T) {
 	assert.ErrorContains(t, err, "holds only the log")
 
 	for range 2 {
-		require.NoError(t, cluster.ReplaceLogStores(t.Context(), stores[0], stores[2:], cluster.RequireCondition))
+		require.NoError(t, cluster.ReplaceLogStores(t.Context(), stores[0], testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t), []cluster.Chain{expected.InitialChain}, stores[2:], cluster.RequireCondition))
 		require.NoError(t, cluster.ReplacePeerCA(t.Context(), stores[0], identity.ClusterID, cluster.RequireCondition))
 	}
 	expected.HeadURL, expected.TailURL, expected.Generation = "s3://bucket-c/prod", "s3://bucket-d/prod", 1

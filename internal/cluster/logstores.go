@@ -25,7 +25,7 @@ func CheckLogStores(ctx context.Context, store objectstore.Backend, logStores []
 			return fmt.Errorf("log store %s: %w", logStore.Location(), err)
 		}
 	}
-	return nil
+	return checkLogAliases(ctx, store, logStores)
 }
 
 // zonalError is objectstore.ErrNotDurable without its text, which names a power loss.

@@ -381,14 +381,11 @@ func TestConcurrentMoves(t *testing.T) {
 	f.waitForWrites(f.Members...)
 }
 
-// TestMoveToAnotherServer has members of this release and of the previous one, none of which can follow.
+// TestMoveToAnotherServer has members that cannot follow.
 func TestMoveToAnotherServer(t *testing.T) {
 	t.Parallel()
-	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, UsePreviousRelease: true}, 250, historycheck.Keys)
+	f := startMovableFixture(t, historycheck.Keys)
 	defer f.checkHistory()
-	upgraded := f.Members[0]
-	f.recorder.RecordRestart(upgraded.Endpoint())
-	upgraded.Upgrade()
 	f.waitForTruncation()
 	target := teststore.Start(t, teststore.Devstore)
 	output, err := testcluster.NewCommand(t, waitTimeout, "move", "--yes",
@@ -400,8 +397,8 @@ func TestMoveToAnotherServer(t *testing.T) {
 		member.Start()
 		require.Error(t, member.WaitExit())
 		member.ServeFlags = append(member.ServeFlags, "--store", secondStoreURL, "--s3-endpoint", target.Endpoint)
+		assert.Equal(t, 2, strings.Count(member.ReadLog(), fmt.Sprintf("to %q, and this member cannot follow", secondStoreURL)))
 	}
-	assert.Equal(t, 2, strings.Count(upgraded.ReadLog(), fmt.Sprintf("to %q, and this member cannot follow", secondStoreURL)))
 	assert.Equal(t, lastPosition, f.getLastNumber("log/"))
 	f.startMembers(f.Members...)
 	f.waitForWrites(f.Members...)

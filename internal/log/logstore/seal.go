@@ -22,7 +22,8 @@ func (o Object) IsSealOf(move cluster.Move) bool {
 }
 
 // CreateSeal claims position with a seal of move, and returns the object that then occupies it. It is of KindVacant only if the bucket is full.
-func (s *Store) CreateSeal(ctx context.Context, move cluster.Move, position uint64) (Object, error) {
+// For an occupant of maxBytes or more, which is no seal, it returns the zero value.
+func (s *Store) CreateSeal(ctx context.Context, move cluster.Move, position uint64, maxBytes int) (Object, error) {
 	body := logformat.EncodeSeal(newSeal(move, position))
 	switch isCreated, err := s.getGuardedBucket(s.bucket.Timeout).CreateUnlessFull(ctx, logformat.FormatKey(position), body); {
 	case errors.Is(err, objectstore.ErrFull): // A store may check its quota before the condition.
@@ -30,6 +31,13 @@ func (s *Store) CreateSeal(ctx context.Context, move cluster.Move, position uint
 		return Object{}, err
 	case isCreated:
 		return s.classifyObject(ctx, position, body, nil)
+	}
+	prefix, err := s.ReadPrefix(ctx, position, maxBytes)
+	if err == nil && len(prefix) == maxBytes {
+		return Object{}, nil
+	}
+	if object, err := s.classifyObject(ctx, position, prefix, err); object.Kind != KindUndecodable {
+		return object, err
 	}
 	return s.ReadEntry(ctx, position)
 }

@@ -23,6 +23,9 @@ type Query struct {
 
 // ListFromBucket replays the log, in a directory below directory.
 func ListFromBucket(ctx context.Context, source *replay.Source, directory string, query Query) error {
+	if source.LogLoss != nil {
+		return source.LogLoss
+	}
 	for first := (replay.Point{Time: query.Since, AcceptsEarlierState: true}); ; {
 		// The window's start moves on while a replay runs.
 		err := replayChanges(ctx, source, directory, first, query)

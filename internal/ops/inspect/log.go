@@ -50,6 +50,9 @@ type Batch struct {
 
 // ListEntries visits the selected entries in order, and ends at the tail.
 func (b *Bucket) ListEntries(ctx context.Context, query LogQuery, visit func(Entry) error) error {
+	if b.LogLoss != nil {
+		return b.LogLoss
+	}
 	first, last, err := b.selectPositions(ctx, query)
 	if err != nil {
 		return err

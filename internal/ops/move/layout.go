@@ -25,14 +25,19 @@ type layoutObject struct {
 }
 
 // decideLayout returns the layout of the reserved target, on which all commands of the move agree.
-func (p *Plan) decideLayout(ctx context.Context) (cluster.LogLayout, error) {
-	target := p.config.Target
-	body, err := retry.GetBounded(ctx, target, layoutKey)
+func (p *Plan) decideLayout(ctx context.Context, target objectstore.Store, moveID uint64) (cluster.LogLayout, error) {
+	layout, err := p.loadLayout(ctx)
 	if errors.Is(err, objectstore.ErrNotFound) {
-		if err = p.proposeLayout(ctx); err == nil || errors.Is(err, objectstore.ErrExists) {
-			body, err = retry.GetBounded(ctx, target, layoutKey)
+		if err = p.proposeLayout(ctx, target, moveID); err == nil || errors.Is(err, objectstore.ErrExists) {
+			return p.loadLayout(ctx)
 		}
 	}
+	return layout, err
+}
+
+// loadLayout returns objectstore.ErrNotFound until a command has decided the layout. It fails if that has other log stores than this command.
+func (p *Plan) loadLayout(ctx context.Context) (cluster.LogLayout, error) {
+	body, err := retry.GetBounded(ctx, p.config.Target, layoutKey)
 	if err != nil {
 		return cluster.LogLayout{}, err
 	}
@@ -49,8 +54,8 @@ func (p *Plan) decideLayout(ctx context.Context) (cluster.LogLayout, error) {
 	return stored.Log, nil
 }
 
-func (p *Plan) proposeLayout(ctx context.Context) error {
-	layout, err := cluster.CreateLogLayout(ctx, p.config.Target, p.config.LogStores, p.Source.Identity.ClusterID)
+func (p *Plan) proposeLayout(ctx context.Context, target objectstore.Store, moveID uint64) error {
+	layout, err := cluster.CreateMoveLogLayout(ctx, p.config.Target, p.config.LogStores, p.Source.Identity.ClusterID, moveID)
 	if err != nil {
 		return err
 	}
@@ -61,7 +66,7 @@ func (p *Plan) proposeLayout(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return retry.CreateBounded(ctx, p.config.Target, layoutKey, body)
+	return retry.CreateBounded(ctx, target, layoutKey, body)
 }
 
 func (p *Plan) listLogStoreURLs() (urls []string) {

@@ -4,16 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nilvane/tailrace/internal/base/scheduler"
-	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
-	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -21,13 +16,13 @@ import (
 
 const (
 	// The entries of a group are read together, and confirmed by one check of the retirement records.
-	groupLength      = 32
-	groupConcurrency = 8
-	// groupsPerStep bounds the work that is repeated after truncation has overtaken the copy.
-	groupsPerStep = 128
-	// sealTimeout limits a first attempt while writes wait. It doubles on a slow link.
-	sealTimeout       = 500 * time.Millisecond
-	spacePollInterval = 2 * time.Second
+	groupLength = 32
+	groupBytes  = 2 << 20
+	// entryConcurrency bounds the entries in flight, and logCopier.window their bytes.
+	entryConcurrency = 256
+	// A step is complete before the next one begins. It bounds the work that is repeated after an interruption or a truncation.
+	stepLength = 4096
+	stepBytes  = 256 << 20
 )
 
 // logCopier copies the log and its retirement records. Each position below nextPosition is
@@ -36,9 +31,12 @@ const (
 // It holds no pin, so a killed command leaves nothing in the source. A deleted position can be written
 // again, so an object or a seal counts only if its segment is still not retired after the response.
 type logCopier struct {
-	source      *replay.Source
+	source *replay.Source
+	// target is the target's own prefix, on targetStore. Each of targetLogs gets every entry.
 	target      *logstore.Store
 	targetStore retry.Store
+	targetLogs  []*logstore.Store
+	window      *retry.TransferWindow
 	progress    *progress
 
 	nextPosition uint64
@@ -58,24 +56,43 @@ func (c *logCopier) skipCopied(ctx context.Context) error {
 	if err := c.skipRetired(ctx); err != nil {
 		return err
 	}
-	// The last entry is copied again, which fails if the earlier command read a diverged copy of the source.
-	expected := c.nextPosition
-	return c.target.ScanPositions(ctx, expected, logstore.MaxPosition, func(object logstore.ObjectInfo) bool {
-		if object.Position != expected {
+	resumePosition := uint64(logstore.MaxPosition)
+	for _, targetLog := range c.targetLogs {
+		position, err := findLastStep(ctx, targetLog, c.nextPosition)
+		if err != nil {
+			return err
+		}
+		resumePosition = min(resumePosition, position)
+	}
+	c.nextPosition = resumePosition
+	return nil
+}
+
+// findLastStep returns a position, from first on, below which an earlier command has compared each object of targetLog with the source's.
+// That command may have failed because an object of its last step differs, so a listing vouches only for the earlier steps.
+func findLastStep(ctx context.Context, targetLog *logstore.Store, first uint64) (uint64, error) {
+	var sizes []int64
+	var byteCount int64
+	err := targetLog.ScanPositions(ctx, first, logstore.MaxPosition, func(object logstore.ObjectInfo) bool {
+		if object.Position != first+uint64(len(sizes)) {
 			return false
 		}
-		c.nextPosition, expected = expected, expected+1
+		sizes, byteCount = append(sizes, object.Size), byteCount+object.Size
+		for len(sizes) > stepLength+logformat.ClaimWindow || byteCount-sizes[0] > stepBytes+objectstore.MaxObjectBytes {
+			first, sizes, byteCount = first+1, sizes[1:], byteCount-sizes[0]
+		}
 		return true
 	})
+	return first, err
 }
 
 // skipRetired copies the new retirement records, and advances nextPosition past their segments.
 func (c *logCopier) skipRetired(ctx context.Context) error {
 	retiredCount, err := c.source.LogStore.CountRetiredSegments(ctx)
-	if err != nil || retiredCount <= c.nextSegment {
+	firstPosition := retiredCount * c.target.SegmentSize()
+	if err != nil || retiredCount <= c.nextSegment && firstPosition <= c.nextPosition {
 		return err
 	}
-	firstPosition := retiredCount * c.target.SegmentSize()
 	if newest, err := c.source.Repository.FindNewestManifest(ctx); err != nil {
 		return err
 	} else if retiredCount > (newest.Position+1)/c.target.SegmentSize() {
@@ -87,7 +104,7 @@ func (c *logCopier) skipRetired(ctx context.Context) error {
 			return err
 		}
 		count := min(retiredCount-c.nextSegment, logstore.PageSize)
-		if err := scheduler.ForEach(ctx, scheduler.System{}, int(count), groupLength*groupConcurrency, func(ctx context.Context, index int) error {
+		if err := scheduler.ForEach(ctx, scheduler.System{}, int(count), entryConcurrency, func(ctx context.Context, index int) error {
 			if segment := c.nextSegment + uint64(index); copiedKeys[segment] == "" {
 				return c.copyRetirementRecord(ctx, segment)
 			}
@@ -120,13 +137,21 @@ func (c *logCopier) copyCommitted(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for end := tail.Committed.Position + 1; c.nextPosition < end; {
+	return c.copyBelow(ctx, tail.Committed.Position+1)
+}
+
+// copyBelow advances nextPosition to end at least. All positions below end are committed.
+func (c *logCopier) copyBelow(ctx context.Context, end uint64) error {
+	for c.nextPosition < end {
 		c.progress.remainingEntryCount.Store(end - c.nextPosition)
-		stepEnd := min(end, c.nextPosition+groupsPerStep*groupLength)
-		groupCount := int((stepEnd - c.nextPosition + groupLength - 1) / groupLength)
-		err := scheduler.ForEach(ctx, scheduler.System{}, groupCount, groupConcurrency, func(ctx context.Context, index int) error {
-			first := c.nextPosition + uint64(index)*groupLength
-			return c.copyGroup(ctx, first, int(min(stepEnd-first, groupLength)))
+		groups, stepEnd, err := c.planStep(ctx, end)
+		if err != nil {
+			return err
+		}
+		concurrency := entryConcurrency * len(groups) / int(stepEnd-c.nextPosition)
+		err = scheduler.ForEach(ctx, scheduler.System{}, len(groups), concurrency, func(ctx context.Context, index int) error {
+			group := groups[index]
+			return c.window.RunTransfer(ctx, group.byteCount, func() error { return c.copyGroup(ctx, group.first, group.count) })
 		})
 		if err == nil {
 			c.nextPosition = stepEnd
@@ -136,6 +161,40 @@ func (c *logCopier) copyCommitted(ctx context.Context) error {
 	}
 	c.progress.remainingEntryCount.Store(0)
 	return nil
+}
+
+// entryGroup is count positions from first on, whose objects have byteCount bytes.
+type entryGroup struct {
+	first     uint64
+	count     int
+	byteCount int64
+}
+
+// planStep divides the positions from nextPosition up to stepEnd, which is at most end, into at least one group.
+func (c *logCopier) planStep(ctx context.Context, end uint64) (groups []entryGroup, stepEnd uint64, err error) {
+	sizes, err := c.listSizes(ctx, c.nextPosition, int(min(end-c.nextPosition, stepLength)))
+	stepEnd, byteCount := c.nextPosition, int64(0)
+	for _, size := range sizes {
+		if byteCount >= stepBytes {
+			break
+		}
+		if last := len(groups) - 1; last < 0 || groups[last].count == groupLength || groups[last].byteCount+size > groupBytes {
+			groups = append(groups, entryGroup{first: stepEnd})
+		}
+		group := &groups[len(groups)-1]
+		group.count, group.byteCount = group.count+1, group.byteCount+size
+		stepEnd, byteCount = stepEnd+1, byteCount+size
+	}
+	return groups, stepEnd, err
+}
+
+// listSizes returns the sizes of the source's objects at count positions from first on. A vacant position has size 0.
+func (c *logCopier) listSizes(ctx context.Context, first uint64, count int) ([]int64, error) {
+	sizes := make([]int64, count)
+	return sizes, c.source.LogStore.ScanPositions(ctx, first, first+uint64(count)-1, func(object logstore.ObjectInfo) bool {
+		sizes[object.Position-first] = object.Size
+		return true
+	})
 }
 
 // skipIfTruncated returns cause, unless that is replay.ErrTruncated.
@@ -167,7 +226,7 @@ func (c *logCopier) copyGroup(ctx context.Context, first uint64, count int) erro
 		}
 		c.source.Store.Logger.Warn("the source's log has a gap below its newest checkpoint, which the target will have too", "key", logformat.FormatName(position))
 	}
-	return c.writeEntries(ctx, c.target, first, objects)
+	return c.writeEntries(ctx, requestTimeout, first, objects)
 }
 
 func newDamagedEntryError(position uint64, object logstore.Object) error {
@@ -192,86 +251,17 @@ func (c *logCopier) collectObjects(ctx context.Context, first uint64, count int,
 }
 
 // writeEntries copies the entries among objects, which start at position first.
-func (c *logCopier) writeEntries(ctx context.Context, target *logstore.Store, first uint64, objects []logstore.Object) error {
-	return scheduler.ForEach(ctx, scheduler.System{}, len(objects), len(objects), func(ctx context.Context, index int) error {
-		if !objects[index].IsDecoded() {
+func (c *logCopier) writeEntries(ctx context.Context, timeout time.Duration, first uint64, objects []logstore.Object) error {
+	count := len(objects) * len(c.targetLogs)
+	return scheduler.ForEach(ctx, scheduler.System{}, count, count, func(ctx context.Context, index int) error {
+		offset, logIndex := index%len(objects), index/len(objects)
+		if !objects[offset].IsDecoded() {
 			return nil
 		}
-		c.progress.addObject(len(objects[index].Body))
-		return target.CreateCopy(ctx, first+uint64(index), objects[index].Body)
-	})
-}
-
-// sealAndCopy seals the source and copies the entries below the lowest seal, whose position is then nextPosition.
-// It claims a whole window at once, because it would lose a race for the tail against the members.
-func (c *logCopier) sealAndCopy(ctx context.Context, move cluster.Move) error {
-	// The next window does not wait for the target, which may be slower than the members' store.
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(1 + groupConcurrency)
-	group.Go(func() error {
-		for windowCount, isSealed := 1, false; !isSealed; windowCount++ {
-			if windowCount%slowRoundWarningPeriod == 0 {
-				c.source.Store.Logger.Warn("the seals have not reached the end of the log (run the command closer to the source, or reduce the writes)", "position", c.nextPosition)
-			}
-			objects, err := c.createSeals(ctx, move)
-			if err != nil {
-				if err := c.skipIfTruncated(ctx, err); err != nil {
-					return err
-				}
-				continue
-			}
-			first := c.nextPosition
-			if index := slices.IndexFunc(objects, func(object logstore.Object) bool { return !object.IsDecoded() }); index >= 0 && objects[index].Kind == logstore.KindVacant {
-				// The bucket is full. That matters only below the lowest seal.
-				if err := c.freeSpace(ctx, first+uint64(index)); err != nil {
-					return err
-				}
-				objects = objects[:index]
-			} else if index >= 0 {
-				if err := checkSeal(move, first+uint64(index), objects[index:]); err != nil {
-					return err
-				}
-				objects, isSealed = objects[:index], true
-			}
-			group.Go(func() error { return c.writeEntries(ctx, c.target.WithTimeout(sealTimeout), first, objects) })
-			c.nextPosition += uint64(len(objects))
+		err := c.targetLogs[logIndex].WithTimeout(timeout).CreateCopy(ctx, first+uint64(offset), objects[offset].Body)
+		if err == nil && logIndex == 0 {
+			c.progress.addObject(len(objects[offset].Body))
 		}
-		return nil
+		return err
 	})
-	return group.Wait()
-}
-
-// freeSpace precedes another attempt to seal position. Members may have stopped at a higher seal, and then free nothing.
-func (c *logCopier) freeSpace(ctx context.Context, position uint64) error {
-	if c.hasDeletedReserve {
-		c.source.Store.Logger.Warn("waiting for space for the seal in the source", "key", logformat.FormatName(position), "error", objectstore.ErrFull)
-		return scheduler.System{}.Sleep(ctx, spacePollInterval)
-	}
-	c.hasDeletedReserve = true
-	return retention.DeleteReserve(ctx, c.source.Store.Store)
-}
-
-func (c *logCopier) createSeals(ctx context.Context, move cluster.Move) ([]logstore.Object, error) {
-	source := c.source.LogStore.WithTimeout(sealTimeout)
-	// Otherwise each of the concurrent PUTs would send its own check.
-	if err := source.CheckIdentity(ctx); err != nil {
-		return nil, err
-	}
-	return c.collectObjects(ctx, c.nextPosition, logformat.ClaimWindow, func(ctx context.Context, position uint64) (logstore.Object, error) {
-		return source.CreateSeal(ctx, move, position)
-	})
-}
-
-// checkSeal returns nil if objects, which start at position, start with a seal that has not taken the position of a lost entry.
-func checkSeal(move cluster.Move, position uint64, objects []logstore.Object) error {
-	if !objects[0].IsSealOf(move) {
-		return newDamagedEntryError(position, objects[0])
-	}
-	for _, object := range objects {
-		if object.IsDecoded() && object.Entry.GetProvenPosition() >= position {
-			return fmt.Errorf("%w: %s was vacant, but %s shows that it was committed",
-				errDamagedSource, logformat.FormatName(position), logformat.FormatName(object.Entry.Position))
-		}
-	}
-	return nil
 }

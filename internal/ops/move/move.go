@@ -22,6 +22,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
@@ -29,7 +30,6 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/ops/replay"
-	"github.com/nilvane/tailrace/internal/replica/audit"
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 )
 
@@ -46,6 +46,9 @@ const (
 	slowRoundWarningPeriod = 10
 	// maxUnrestorableRounds rounds in a row may find no intact checkpoint.
 	maxUnrestorableRounds = 10
+	// deletionDelay follows the seal. A member that has missed the seal trusts its last sight of the
+	// tail for integrity.TailTimeout, and the response to a claim from that time for as long again.
+	deletionDelay = 2*integrity.TailTimeout + 500*time.Millisecond
 )
 
 var errDamagedSource = errors.New("the source is damaged (run `tailrace verify` on it)")
@@ -58,7 +61,15 @@ type Config struct {
 	// OpenSourceLog and OpenTargetLog have the settings of Source and of Target.
 	OpenSourceLog, OpenTargetLog mirror.Opener
 	Durability                   cluster.DurabilityPolicy
-	Logger                       *slog.Logger
+	// AcceptsGap lets the target do without the entries of the recovery window whose log stores are unreachable.
+	AcceptsGap bool
+	// WorkDirectory takes a copy of the source's state, if no member's record shows its feature version.
+	WorkDirectory string
+	Logger        *slog.Logger
+}
+
+func (c Config) getSourceLogOptions(role mirror.Role) mirror.Options {
+	return mirror.Options{OpenBucket: c.OpenSourceLog, Role: role, SkipsUnreachable: c.AcceptsGap}
 }
 
 // Plan is a move whose source and target have passed their checks.
@@ -69,13 +80,15 @@ type Plan struct {
 	// origin is the zero value until the target is activated.
 	origin cluster.Origin
 	// layout is that of the target while the log is copied.
-	layout   cluster.LogLayout
+	layout cluster.LogLayout
+	// sealedAt is when this command began to seal the source, or zero.
+	sealedAt time.Time
 	progress progress
 }
 
 // NewPlan checks the source and tests the target. It leaves no object in either.
 func NewPlan(ctx context.Context, config Config) (*Plan, error) {
-	source, err := replay.OpenSource(ctx, config.Source, config.Source, mirror.Options{OpenBucket: config.OpenSourceLog}, config.Logger)
+	source, err := replay.OpenSource(ctx, config.Source, config.Source, config.getSourceLogOptions(mirror.RoleReader), config.Logger)
 	if err == nil {
 		err = source.Identity.Log.CheckStoreURL(config.Source.Location())
 	}
@@ -89,25 +102,16 @@ func NewPlan(ctx context.Context, config Config) (*Plan, error) {
 	if source.LogLoss != nil {
 		return nil, fmt.Errorf("%w: %w", errDamagedSource, source.LogLoss)
 	}
-	if source.Move.ID != 0 {
-		return p, nil // The checks have passed before, and writes may be waiting.
+	if source.SealPosition != 0 {
+		return p, nil // The checks have passed before, and writes are waiting.
 	}
-	if err := p.checkStopReports(ctx); err != nil {
-		return nil, err
+	// A concurrent command may have decided or completed a move, after which any check can fail.
+	if err := p.runChecks(ctx); err != nil {
+		if outcomeErr := p.loadOutcome(ctx); outcomeErr != nil || !p.IsComplete() {
+			return nil, cmp.Or(outcomeErr, err)
+		}
 	}
-	if err := p.checkTargetIsOutside(ctx); err != nil {
-		return nil, err
-	}
-	if _, _, err = cluster.FindMoveReservation(ctx, config.Target, source.Identity.ClusterID, config.Source.Location().String()); err == nil {
-		err = cluster.CheckStore(ctx, config.Target, config.Durability, config.Logger)
-	}
-	if err == nil {
-		err = cluster.CheckLogStores(ctx, config.Target, config.LogStores, config.Durability, config.Logger)
-	}
-	if err == nil {
-		err = objectstore.CheckClock(config.Target)
-	}
-	return p, addLocation(config.Target, err)
+	return p, nil
 }
 
 // IsComplete reports whether the target is activated.
@@ -132,10 +136,27 @@ func (p *Plan) loadOutcome(ctx context.Context) error {
 		// The real target may have taken writes, so a second copy would fork the cluster.
 		return fmt.Errorf("%s has already moved to %q, but with these settings that %w (correct the endpoint; if the target is lost, use `tailrace restore --from`)",
 			p.config.Source.Location(), move.TargetURL, err)
-	default:
-		p.origin = identity.Origin
+	case err != nil:
 		return err
+	default:
+		return p.confirmSeal(ctx, move, identity.Origin)
 	}
+}
+
+// confirmSeal sets origin if the source has its seal. A late PUT can leave the decision of an earlier move in a prefix to which the cluster has returned.
+func (p *Plan) confirmSeal(ctx context.Context, move cluster.Move, origin cluster.Origin) error {
+	if p.Source.LogLoss != nil {
+		return fmt.Errorf("a move has activated %q, but the seal of %s cannot be read: %w", move.TargetURL, p.config.Source.Location(), p.Source.LogLoss)
+	}
+	object, err := p.Source.LogStore.ReadEntry(ctx, origin.SealPosition)
+	if err != nil {
+		return err
+	} else if !object.IsSealOf(move) {
+		return fmt.Errorf("the %s of %s names a move to %q, but %s is not its seal (if the cluster has moved back since, delete that %[1]s)",
+			cluster.MoveKey, p.config.Source.Location(), move.TargetURL, logformat.FormatName(origin.SealPosition))
+	}
+	p.origin = origin
+	return nil
 }
 
 func (p *Plan) newLostRaceError(winner cluster.Move) error {
@@ -143,92 +164,144 @@ func (p *Plan) newLostRaceError(winner cluster.Move) error {
 		p.config.Source.Location(), winner.TargetURL, p.config.Target.Location())
 }
 
-// checkTargetIsOutside refuses a target that a deletion of the source would include. Equal URLs alone may name different servers.
-func (p *Plan) checkTargetIsOutside(ctx context.Context) error {
-	for parent, _ := p.config.Target.OpenParent(); parent != nil; parent, _ = parent.OpenParent() {
-		if parent.Location() != p.config.Source.Location() {
-			continue
-		}
-		if identity, _ := cluster.Load(ctx, parent); identity.ClusterID == p.Source.Identity.ClusterID { // The source's was readable.
-			return fmt.Errorf("%s lies inside %s, and would be deleted with it (choose another prefix)", p.config.Target.Location(), parent.Location())
+// Run performs the remaining steps. It returns once the operator may delete the source.
+func (p *Plan) Run(ctx context.Context) error {
+	if !p.IsComplete() {
+		// A concurrent command may have completed the same move, after which any step can fail.
+		if err := p.runSteps(ctx); err != nil && (p.loadOutcome(ctx) != nil || !p.IsComplete()) {
+			return err
 		}
 	}
-	return nil
+	p.config.Logger.Info("waiting until no member can take a deleted source for the end of the log", "delay", deletionDelay)
+	return scheduler.System{}.Sleep(ctx, deletionDelay)
 }
 
-// checkStopReports refuses a source that a member has found contradicting itself, because the target would look whole.
-func (p *Plan) checkStopReports(ctx context.Context) error {
-	reports, err := audit.ReadStopReports(ctx, p.Source.Store, p.Source.Identity.ClusterID)
-	if len(reports) > 0 {
-		return fmt.Errorf("%w: %s: %s", errDamagedSource, reports[0].Key, reports[0].Describe())
+func (p *Plan) runSteps(ctx context.Context) error {
+	target := p.config.Target
+	reservation, moveID, err := cluster.ReserveForMove(ctx, target, p.Source.Identity.ClusterID, p.config.Source.Location().String())
+	if err != nil {
+		return addLocation(target, err)
+	}
+	if p.Source.Identity.Origin.MoveID != 0 && p.Source.Move.ID == 0 {
+		// The target may be an earlier prefix of the cluster, which a member trusts for that long after its deletion.
+		if err := (scheduler.System{}).Sleep(ctx, integrity.TailTimeout); err != nil {
+			return err
+		}
+	}
+	// The seals may need a route or a survivor, which the checks alone must not create.
+	p.Source.LogStore = logstore.Open(ctx, p.Source.Store, p.Source.Identity, p.config.getSourceLogOptions(mirror.RoleWriter))
+	if err := p.Source.LogStore.WaitForLogBuckets(ctx); err != nil {
+		return err
+	}
+	var identity cluster.Identity
+	err = runGuarded(ctx, func(ctx context.Context, guards *guardGroup) (err error) {
+		go p.progress.runReports(ctx, p.config.Logger)
+		guardedTarget := guards.guardStore(ctx, p.newRetryingStore(target, target), func(ctx context.Context) error {
+			return addLocation(target, reservation.CheckOwnership(ctx))
+		})
+		identity, err = p.copyCluster(ctx, guardedTarget, reservation, moveID)
+		return err
+	})
+	if err == nil {
+		err = reservation.Activate(withUrgency(ctx), identity)
+	}
+	switch {
+	case err == nil:
+		p.origin = identity.Origin
+		p.config.Logger.Info("activated the target", "seal_position", p.origin.SealPosition, "cut_over_time", time.Since(p.sealedAt).Round(time.Millisecond))
+	case !p.sealedAt.IsZero() || p.Source.SealPosition != 0:
+		return fmt.Errorf("the source may be sealed, in which case the cluster serves nothing until this command is repeated: %w", err)
 	}
 	return err
 }
 
-// Run performs the remaining steps, and returns the position at which the log continues in the target.
-func (p *Plan) Run(ctx context.Context) (sealPosition uint64, err error) {
-	if p.IsComplete() {
-		return p.origin.SealPosition, nil
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go p.progress.runReports(ctx, p.config.Logger)
-	// A concurrent command may have completed the same move, after which any step can fail.
-	if err := p.runSteps(ctx); err != nil && (p.loadOutcome(ctx) != nil || !p.IsComplete()) {
-		return 0, err
-	}
-	return p.origin.SealPosition, nil
+func (p *Plan) newRetryingStore(store objectstore.Store, clock objectstore.Clock) retry.Store {
+	return retry.Store{Scheduler: scheduler.System{}, Store: store, Clock: clock, Logger: p.config.Logger, Timeout: requestTimeout}
 }
 
-func (p *Plan) runSteps(ctx context.Context) error {
-	target, identity := p.config.Target, p.Source.Identity
-	reservation, moveID, err := cluster.ReserveForMove(ctx, target, identity.ClusterID, p.config.Source.Location().String())
+// withUrgency returns the context for the steps during which writes wait.
+func withUrgency(ctx context.Context) context.Context {
+	var urgency retry.Urgency
+	urgency.ActivateFor(urgencyDuration)
+	return retry.WithUrgency(ctx, &urgency)
+}
+
+// copyCluster seals the source, and returns the identity with which the complete target can be activated.
+func (p *Plan) copyCluster(ctx context.Context, target retry.Store, reservation cluster.Reservation, moveID uint64) (identity cluster.Identity, err error) {
+	ctx, window := retry.WithTransferWindow(ctx)
+	identity = p.Source.Identity
+	if p.layout, err = p.decideLayout(ctx, target.Store, moveID); err != nil {
+		return identity, addLocation(p.config.Target, err)
+	}
+	identity.Log = cluster.LogLayout{}
+	log := &logCopier{source: p.Source, target: logstore.New(target, identity), targetStore: target, window: window, progress: &p.progress}
+	repository := checkpoint.NewRepository(scheduler.System{}, target.Store, target.Clock, identity.ClusterID, p.config.Logger)
+	checkpoints, err := checkpoint.StartTransfer(ctx, p.Source.Repository, repository, window, p.progress.addObject)
 	if err != nil {
-		return addLocation(target, err)
+		return identity, err
 	}
-	// The seals may need a route or a survivor, which the checks alone must not create.
-	p.Source.LogStore = logstore.Open(ctx, p.Source.Store, identity, mirror.Options{OpenBucket: p.config.OpenSourceLog, Role: mirror.RoleWriter})
-	if p.layout, err = p.decideLayout(ctx); err != nil {
-		return addLocation(target, err)
-	}
-	identity.Log = p.layout
-	targetStore := retry.Store{Scheduler: scheduler.System{}, Store: target, Clock: target, Logger: p.config.Logger, Timeout: requestTimeout}
-	targetLog := logstore.Open(ctx, targetStore, identity, mirror.Options{OpenBucket: p.config.OpenTargetLog, Role: mirror.RoleWriter})
-	if err := cmp.Or(p.Source.LogStore.WaitForLogBuckets(ctx), targetLog.WaitForLogBuckets(ctx)); err != nil {
-		return err
-	}
-	log := &logCopier{source: p.Source, target: targetLog, targetStore: targetStore, progress: &p.progress}
-	if err := log.skipCopied(ctx); err != nil {
-		return err
-	}
-	repository := checkpoint.NewRepository(scheduler.System{}, target, target, identity.ClusterID, p.config.Logger)
-	checkpoints, err := checkpoint.StartTransfer(ctx, p.Source.Repository, repository, p.progress.addObject)
-	if err != nil {
-		return err
-	}
-	// If a concurrent command has activated the target, the listings above may have included the members' own objects.
-	if err := p.loadOutcome(ctx); err != nil || p.IsComplete() {
-		return err
+	// If a concurrent command has activated the target, the listings may have included the members' own objects.
+	resumeCopy := func(ctx context.Context) error {
+		if err := log.skipCopied(ctx); err != nil {
+			return err
+		}
+		return addLocation(p.config.Target, reservation.ConfirmOwnership(ctx))
 	}
 	move := p.Source.Move
 	if p.Source.SealPosition == 0 {
-		if err := p.copyInRounds(ctx, log, checkpoints); err != nil {
+		if err := runGuarded(ctx, func(ctx context.Context, guards *guardGroup) (err error) {
+			if log.targetLogs = p.openLogStores(ctx, guards, identity); !p.layout.IsSeparate() {
+				log.targetLogs = []*logstore.Store{log.target}
+			}
+			if err := resumeCopy(ctx); err != nil {
+				return err
+			}
+			if err := p.copyInRounds(ctx, log, checkpoints); err != nil {
+				return err
+			}
+			move, err = p.decideMove(ctx, reservation, cluster.Move{
+				ID: moveID, ClusterID: identity.ClusterID, TargetURL: p.config.Target.Location().String(), MinSealPosition: log.nextPosition, CopiedSegmentCount: log.nextSegment,
+			})
 			return err
-		}
-		proposal := cluster.Move{
-			ID: moveID, ClusterID: identity.ClusterID, TargetURL: target.Location().String(), MinSealPosition: log.nextPosition, CopiedSegmentCount: log.nextSegment,
-		}
-		if move, err = p.decideMove(ctx, reservation, proposal); err != nil {
-			return err
+		}); err != nil {
+			return identity, err
 		}
 	}
 	if move.ID != moveID {
-		return p.newLostRaceError(move)
+		return identity, p.newLostRaceError(move)
 	}
-	if err := p.cutOver(ctx, move, reservation, log, checkpoints); err != nil {
-		return fmt.Errorf("the source may be sealed, in which case the cluster serves nothing until this command is repeated: %w", err)
+	// From the seal on, the failure of one log store must not keep the cluster down, so the target's log can fail over.
+	identity.Log = p.layout
+	log.targetLogs = []*logstore.Store{logstore.Open(ctx, target, identity, mirror.Options{OpenBucket: p.config.OpenTargetLog, Role: mirror.RoleWriter})}
+	if err = log.targetLogs[0].WaitForLogBuckets(ctx); err == nil && p.Source.SealPosition != 0 {
+		err = resumeCopy(ctx)
 	}
-	return nil
+	if err != nil {
+		return identity, err
+	}
+	return p.cutOver(ctx, move, log, checkpoints)
+}
+
+// openLogStores returns each log store of the target as a log of its own. The source has decided each position,
+// so the copies need neither the order nor the checks of a mirrored write, and no failover leaves a log store incomplete.
+func (p *Plan) openLogStores(ctx context.Context, guards *guardGroup, identity cluster.Identity) (logs []*logstore.Store) {
+	for index, logStore := range p.config.LogStores {
+		store := guards.guardStore(ctx, p.newRetryingStore(logStore, logStore), func(ctx context.Context) error { return p.checkMarker(ctx, index) })
+		logs = append(logs, logstore.New(store, identity))
+	}
+	return logs
+}
+
+// checkMarker makes one attempt. It returns errLogStoreLost unless the target's log store at index has the marker of layout.
+func (p *Plan) checkMarker(ctx context.Context, index int) error {
+	logStore, expected := p.config.LogStores[index], []cluster.LogBucket{p.layout.InitialChain.Head, p.layout.InitialChain.Tail}[index]
+	body, err := logStore.Get(ctx, cluster.IdentityKey)
+	if err == nil || errors.Is(err, objectstore.ErrNotFound) {
+		if id, _ := cluster.DecodeBucketID(body, p.Source.Identity.ClusterID, p.layout.StoreURL); id != expected.ID { // An invalid marker has ID 0.
+			err = retry.MarkPermanent(errLogStoreLost)
+		}
+	}
+	return addLocation(logStore, err)
 }
 
 // decideMove returns the move that has won. It repeats the checks that a long copy has outdated.
@@ -236,6 +309,12 @@ func (p *Plan) decideMove(ctx context.Context, reservation cluster.Reservation, 
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.checkStopReports(groupContext) })
 	group.Go(func() error { return addLocation(p.config.Target, reservation.ConfirmOwnership(groupContext)) })
+	group.Go(func() error { return p.Source.LogStore.CheckIdentity(groupContext) })
+	for index := range p.config.LogStores {
+		group.Go(func() error {
+			return retry.DoBounded(groupContext, func(ctx context.Context) error { return p.checkMarker(ctx, index) })
+		})
+	}
 	if err := group.Wait(); err != nil {
 		return cluster.Move{}, err
 	}
@@ -298,17 +377,13 @@ func (p *Plan) copyInRounds(ctx context.Context, log *logCopier, checkpoints *ch
 	}
 }
 
-// cutOver has the steps during which writes wait.
-func (p *Plan) cutOver(ctx context.Context, move cluster.Move, reservation cluster.Reservation, log *logCopier, checkpoints *checkpoint.Transfer) error {
+// cutOver has the steps during which writes wait, apart from the activation with the identity that it returns.
+func (p *Plan) cutOver(ctx context.Context, move cluster.Move, log *logCopier, checkpoints *checkpoint.Transfer) (identity cluster.Identity, err error) {
 	p.config.Logger.Info("sealing the source; if this command is interrupted now, repeat it at once")
-	startTime := time.Now()
-	var urgency retry.Urgency
-	urgency.ActivateFor(urgencyDuration)
-	ctx = retry.WithUrgency(ctx, &urgency)
+	p.sealedAt, ctx = time.Now(), withUrgency(ctx)
 	if err := log.sealAndCopy(ctx, move); err != nil {
-		return err
+		return identity, err
 	}
-	var identity cluster.Identity
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		// Members replace a checkpoint that was damaged since the last round, which they can do only in the target.
@@ -320,19 +395,14 @@ func (p *Plan) cutOver(ctx context.Context, move cluster.Move, reservation clust
 		return err
 	})
 	if err := group.Wait(); err != nil {
-		return err
+		return identity, err
 	}
-	if identity.ClusterID != move.ClusterID {
-		return fmt.Errorf("%s of the source names cluster %x, expected %x", cluster.IdentityKey, identity.ClusterID, move.ClusterID)
+	if actual, expected := identity.GetIncarnation(), p.Source.Identity.GetIncarnation(); actual != expected {
+		return identity, fmt.Errorf("%s of the source names cluster and move %x, expected %x", cluster.IdentityKey, actual, expected)
 	}
 	if identity.Log = p.layout; identity.Log.IsSeparate() {
 		identity.Log.LastInitialSegment = log.nextPosition / identity.SegmentSize
 	}
 	identity.Origin = cluster.Origin{MoveID: move.ID, SealPosition: log.nextPosition, TargetURL: move.TargetURL}
-	if err := reservation.Activate(ctx, identity); err != nil {
-		return err
-	}
-	p.origin = identity.Origin
-	p.config.Logger.Info("activated the target", "seal_position", log.nextPosition, "cut_over_time", time.Since(startTime).Round(time.Millisecond))
-	return nil
+	return identity, nil
 }

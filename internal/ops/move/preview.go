@@ -12,16 +12,9 @@ import (
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 )
 
-// followingFeatureVersion is the newest feature version of the first release whose members follow a seal.
-const followingFeatureVersion = 5
-
 // WritePreview prints what the move will copy, and what the members will do.
 func (p *Plan) WritePreview(ctx context.Context, output io.Writer) error {
 	status, err := (&inspect.Bucket{Source: p.Source}).ReadStatus(ctx, pricing.Prices{})
-	if err != nil {
-		return err
-	}
-	records, err := p.Source.ReadRecords(ctx)
 	if err != nil {
 		return err
 	}
@@ -35,11 +28,6 @@ func (p *Plan) WritePreview(ctx context.Context, output io.Writer) error {
 		text.WriteString("The log leaves its log stores, and continues in the target itself (add --log-store with new prefixes to avoid that).\n")
 	}
 	text.WriteString("It then seals the source, which cannot be undone. A member that cannot reach the target with its own endpoint and credentials stops.\n")
-	for _, record := range records {
-		if record.IsLive(status.Time) && !record.HasFeatureVersion(followingFeatureVersion) {
-			fmt.Fprintf(&text, "Member %q will stop, because release %q cannot follow a move.\n", record.Name, record.Version)
-		}
-	}
 	_, err = io.WriteString(output, text.String())
 	return err
 }

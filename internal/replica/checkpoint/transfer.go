@@ -27,6 +27,7 @@ const minWriteTimeout = time.Second
 // Every request is harmless if it takes effect after members have begun to use the target. They delete the surplus chunks.
 type Transfer struct {
 	source, target *Repository
+	window         *retry.TransferWindow
 	onCopied       func(byteCount int)
 	// isIntact has the result for each checkpoint whose manifest was found. A damaged one is not read again.
 	isIntact map[uint64]bool
@@ -42,8 +43,8 @@ type Transfer struct {
 
 // StartTransfer finds what an earlier transfer has left in target. Writes may be waiting, so it reads no chunk,
 // and once target lists a checkpoint, its time does not depend on the size of the data. onCopied is called concurrently, for each chunk.
-func StartTransfer(ctx context.Context, source, target *Repository, onCopied func(byteCount int)) (*Transfer, error) {
-	t := &Transfer{source: source, target: target, onCopied: onCopied, isIntact: map[uint64]bool{}, unverifiedKeys: map[string]bool{}, checksums: map[string]uint64{}}
+func StartTransfer(ctx context.Context, source, target *Repository, window *retry.TransferWindow, onCopied func(byteCount int)) (*Transfer, error) {
+	t := &Transfer{source: source, target: target, window: window, onCopied: onCopied, isIntact: map[uint64]bool{}, unverifiedKeys: map[string]bool{}, checksums: map[string]uint64{}}
 	sourceIDs, err := source.ListVerified(ctx)
 	if err != nil {
 		return nil, err
@@ -202,7 +203,9 @@ func (t *Transfer) copyCheckpoint(ctx context.Context, id uint64) error {
 		}
 	}
 	err = scheduler.ForEach(ctx, t.source.store.Scheduler, len(missing), transferConcurrency, func(ctx context.Context, index int) error {
-		return t.copyChunk(ctx, manifest.Files[missing[index].fileIndex], missing[index].chunkIndex)
+		file, chunkIndex := manifest.Files[missing[index].fileIndex], missing[index].chunkIndex
+		_, length := file.getChunkBounds(chunkIndex)
+		return t.window.RunTransfer(ctx, length, func() error { return t.copyChunk(ctx, file, chunkIndex) })
 	})
 	if errors.Is(err, ErrDamaged) {
 		t.source.store.Logger.Info("skipping a checkpoint that was dropped meanwhile, or is damaged", "checkpoint_id", id, "reason", err)
@@ -252,29 +255,33 @@ func (t *Transfer) recordChecksum(key string, checksum uint64) {
 // CopyPendingChunks copies the chunks of unfinished uploads, so that little remains if one finishes just before the seal.
 // It omits their progress, so an upload that the move interrupts starts over.
 func (t *Transfer) CopyPendingChunks(ctx context.Context) error {
-	var keys []string
+	var objects []objectstore.ObjectInfo
 	if err := t.source.store.Scan(ctx, dataPrefix, formatDataPrefix(t.listedID+1), func(object objectstore.ObjectInfo) bool {
 		if _, isCopied := t.checksums[object.Key]; !isCopied && !strings.HasSuffix(object.Key, ".json") {
-			keys = append(keys, object.Key)
+			objects = append(objects, object)
 		}
 		return true
 	}); err != nil {
 		return err
 	}
-	return scheduler.ForEach(ctx, t.source.store.Scheduler, len(keys), transferConcurrency, func(ctx context.Context, index int) error {
-		chunk, err := t.source.store.ReadObject(ctx, keys[index])
-		if errors.Is(err, objectstore.ErrNotFound) {
-			return nil // The upload was cancelled.
-		} else if err != nil {
-			return err
-		}
-		if _, err := t.getWriter(len(chunk)).CreateIfVacant(ctx, keys[index], chunk); err != nil {
-			return err
-		}
-		t.onCopied(len(chunk))
-		if chunk, err = t.target.store.ReadObject(ctx, keys[index]); err == nil {
-			t.recordChecksum(keys[index], xxhash.Sum64(chunk))
-		}
-		return err
+	return scheduler.ForEach(ctx, t.source.store.Scheduler, len(objects), transferConcurrency, func(ctx context.Context, index int) error {
+		return t.window.RunTransfer(ctx, objects[index].Size, func() error { return t.copyPendingChunk(ctx, objects[index].Key) })
 	})
+}
+
+func (t *Transfer) copyPendingChunk(ctx context.Context, key string) error {
+	chunk, err := t.source.store.ReadObject(ctx, key)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil // The upload was cancelled.
+	} else if err != nil {
+		return err
+	}
+	if _, err := t.getWriter(len(chunk)).CreateIfVacant(ctx, key, chunk); err != nil {
+		return err
+	}
+	t.onCopied(len(chunk))
+	if chunk, err = t.target.store.ReadObject(ctx, key); err == nil {
+		t.recordChecksum(key, xxhash.Sum64(chunk))
+	}
+	return err
 }

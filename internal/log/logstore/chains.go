@@ -1,0 +1,18 @@
+package logstore
+
+import (
+	"context"
+
+	"github.com/nilvane/tailrace/internal/cluster"
+)
+
+// ListChains returns all chains of a separate log, in ascending order.
+func (s *Store) ListChains(ctx context.Context) (chains []cluster.Chain, err error) {
+	if s.mirror != nil {
+		err = s.bucket.DoRead(ctx, cluster.IdentityKey, func(ctx context.Context) (err error) {
+			chains, err = s.mirror.ListChains(ctx)
+			return err
+		})
+	}
+	return chains, err
+}
