@@ -2,13 +2,16 @@ package log
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 // requestTimeout only frees the connection: a slow request is hedged much earlier.
@@ -137,8 +140,8 @@ func (l *Log) enqueueInput(input func(*protocol)) {
 // Run drives the log until ctx ends, Apply fails, a log object is damaged, the log is
 // truncated (ErrTruncated), or the store contradicts itself (*objectstore.ContradictionError).
 // It releases its pins before it returns.
-func (l *Log) Run(ctx context.Context) error {
-	group, ctx := scheduler.NewGroup(ctx, l.config.Scheduler)
+func (l *Log) Run(parent context.Context) error {
+	group, ctx := scheduler.NewGroup(parent, l.config.Scheduler)
 	p := newProtocol(l.config, l.config.Scheduler, &l.intake, l.config.Scheduler.Uint64())
 	group.Go(func() error { return l.runProtocol(ctx, group, p) })
 	group.Go(func() error { return l.runDeliveries(ctx) })
@@ -147,7 +150,27 @@ func (l *Log) Run(ctx context.Context) error {
 	l.mutex.Lock()
 	l.isStopped, l.inputs = true, nil
 	l.mutex.Unlock()
+	if l.isConflictInDispensableChain(parent, err) {
+		return ErrTruncated
+	}
 	return err
+}
+
+// isConflictInDispensableChain reports whether err is a second winner in log stores that the operator may be deleting.
+// No pin holds that deletion back, so a late PUT can create the position again.
+func (l *Log) isConflictInDispensableChain(ctx context.Context, err error) bool {
+	contradiction, isContradiction := errors.AsType[*objectstore.ContradictionError](err)
+	if !isContradiction || contradiction.IsUnreadable || !l.store.IsSeparate() {
+		return false
+	}
+	position, isEntry := logformat.ParseName(contradiction.Key)
+	if !isEntry {
+		return false
+	}
+	ctx, cancel := l.config.Scheduler.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	isDispensable, _ := l.store.IsDispensable(ctx, position) // Without an answer, the contradiction stands.
+	return isDispensable
 }
 
 func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protocol) error {

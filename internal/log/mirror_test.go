@@ -3,6 +3,7 @@ package log
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -24,6 +26,8 @@ type mirroredCluster struct {
 	logBuckets [2]*simstore.Bucket
 	// logClients has those of each member.
 	logClients [][2]*simstore.Client
+	// hasCheckpoints makes each closed chain dispensable.
+	hasCheckpoints bool
 }
 
 func newMirroredCluster(t testing.TB, seed uint64) *mirroredCluster {
@@ -44,6 +48,7 @@ func newMirroredCluster(t testing.TB, seed uint64) *mirroredCluster {
 		c.logClients, identity.Log = append(c.logClients, clients), layout
 		return logstore.Open(ctx, bucket, identity, mirror.Options{
 			Role: mirror.RoleMember, CountMembers: func() int { return len(c.members) },
+			HasTwoCheckpointsFrom: func(context.Context, uint64) (bool, error) { return c.hasCheckpoints, nil },
 			OpenBucket: func(_ context.Context, url string) (mirror.Bucket, error) {
 				return clients[slices.Index(urls, url)], nil
 			},
@@ -79,6 +84,42 @@ func findSlowestCall(members []*testMember) (slowest time.Duration) {
 		slowest = slices.Max(slices.Concat(member.writeLatencies, member.readLatencies, []time.Duration{slowest}))
 	}
 	return slowest
+}
+
+func TestLatePutInDeletedChainIsConflictOnlyWhileChainIsNeeded(t *testing.T) {
+	for _, isDispensable := range []bool{true, false} {
+		c := newMirroredCluster(t, 1)
+		c.run(func(ctx context.Context) {
+			paused, writer := c.startUnlinkedPair(ctx)
+			c.logClients[0][headIndex].Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
+				if operation != simstore.OperationCreate || key != logformat.FormatKey(1) {
+					return nil
+				}
+				return &simstore.Outcome{CommitDelay: 2 * time.Second}
+			}
+			paused.startWrite()
+			c.sleep(ctx, 10*time.Millisecond)
+			writer.writeEntries(ctx, 1)
+			c.sleep(ctx, time.Second)
+			writer.process.Pause()
+			paused.process.Pause()
+			routeCount := uint64(len(c.bucket.ListKeys("routes/")))
+			c.bucket.Set(fmt.Sprintf("routes/%020d", math.MaxUint64-routeCount-1),
+				fmt.Appendf(nil, `{"format_version":1,"first_segment":%d,"head":{"url":"s3://head","id":"1"},"tail":{"url":"s3://tail","id":"1"}}`, routeCount+1))
+			c.hasCheckpoints = isDispensable
+			for _, bucket := range c.logBuckets {
+				bucket.Remove(logformat.FormatKey(1))
+			}
+			c.sleep(ctx, 1500*time.Millisecond)
+			paused.process.Resume()
+			c.sleep(ctx, 10*time.Second)
+		})
+		if isDispensable {
+			require.ErrorIs(t, c.members[0].runErr, ErrTruncated)
+		} else {
+			require.ErrorContains(t, c.members[0].runErr, "has two winners")
+		}
+	}
 }
 
 func TestMirroredLogOutlastsZone(t *testing.T) {

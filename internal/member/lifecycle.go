@@ -3,6 +3,8 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
@@ -21,7 +23,7 @@ func (m *member) runLifecycleChecks(ctx context.Context) error {
 		m.logger.Warn("make sure that the store syncs its writes", "reason", err)
 	}
 	for {
-		switch err := retry.DoBounded(ctx, m.store.CheckLifecycle); {
+		switch err := m.checkLifecycles(ctx); {
 		case errors.Is(err, objectstore.ErrUnsafeLifecycle):
 			m.hasUnsafeLifecycle.Store(true)
 			m.logger.Error("a lifecycle rule endangers the cluster's data", "error", err)
@@ -34,4 +36,20 @@ func (m *member) runLifecycleChecks(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// checkLifecycles checks the cluster's own bucket and its current log stores.
+func (m *member) checkLifecycles(ctx context.Context) error {
+	errs, urls := []error{retry.DoBounded(ctx, m.store.CheckLifecycle)}, m.identity.Log.ListURLs()
+	if g := m.current.Load(); g != nil {
+		status := g.GetMirrorStatus()
+		urls = slices.Concat(status.ExpectedURLs, status.ActiveURLs)
+	}
+	slices.Sort(urls)
+	for _, url := range slices.Compact(urls) {
+		if err := retry.DoBounded(ctx, func(ctx context.Context) error { return m.logBuckets.CheckLifecycle(ctx, url) }); err != nil {
+			errs = append(errs, fmt.Errorf("log store %s: %w", url, err))
+		}
+	}
+	return errors.Join(errs...)
 }

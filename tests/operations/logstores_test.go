@@ -3,12 +3,14 @@ package operations_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -106,4 +108,32 @@ func TestToolsOutlastLossOfEachLogStore(t *testing.T) {
 	assert.Contains(t, requireFailure(t, store, "history", "key", "--work-dir", t.TempDir()), "is missing")
 	requireSuccess(t, store, "move", "--from", devcluster.StoreURL, "--store", devcluster.StoreURL+"2", "--yes")
 	assert.Contains(t, requireSuccess(t, store, "verify", "--store", devcluster.StoreURL+"2", "--work-dir", t.TempDir()), verdict)
+}
+
+func TestEntriesThatHeadLacksAreReportedAndSuperseded(t *testing.T) {
+	store, headURL, tailURL := startStoreWithLogBuckets(t)
+	requireSuccess(t, store, "init", "--log-store", headURL, "--log-store", tailURL)
+	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store, ServeFlags: []string{"--checkpoint-interval", "1h", "--log-retention", "5s"}})
+	client, member := cluster.NewClient(), cluster.Members[0]
+	for range 5 {
+		testassert.RequireOK(client.Put(t.Context(), "key", "value"))(t)
+	}
+	member.Kill()
+	require.NoError(t, store.Open(t, headURL).Delete(t.Context(), logformat.FormatKey(2), logformat.FormatKey(3)))
+	expected := headURL + " lacks 2 entries of the other log store, from position 2 through 3"
+	assert.Regexp(t, "DEGRADED.*"+expected, requireSuccess(t, store, "status"))
+	assert.Contains(t, requireSuccess(t, store, "verify", "--work-dir", t.TempDir()), expected)
+
+	member.Start()
+	testassert.WaitUntil(t, "checkpoints supersede the entries", func() bool { return strings.Contains(requireSuccess(t, store, "status"), ", mirrored") })
+}
+
+func TestExpiryRuleOfLogStoreIsReportedByServingMember(t *testing.T) {
+	store, headURL, tailURL := startStoreWithLogBuckets(t)
+	requireSuccess(t, store, "init", "--log-store", headURL, "--log-store", tailURL)
+	faults := devstore.Faults{Buckets: map[string]*devstore.Faults{devcluster.LogBuckets[1]: {BucketSettings: expiringBucket}}}
+	require.NoError(t, store.Devstore.SetFaults(faults))
+	member := testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: store}).Members[0]
+	testassert.WaitUntil(t, "the member reports the rule", func() bool { return strings.Contains(member.ReadLog(), "a lifecycle rule endangers") })
+	assert.Contains(t, member.ReadLog(), "log store "+tailURL)
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore/pricing"
+	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 )
 
@@ -28,6 +30,8 @@ type LogStoreStatus struct {
 	IsBoundaryRecent bool `json:"boundary_recent,omitzero"`
 	// IsComplete is set if ActiveURLs are the expected ones, and no change of them is pending.
 	IsComplete bool `json:"complete"`
+	// MissingCopies are the entries above the older checkpoint that only one log store of a mirror has.
+	MissingCopies []mirror.MissingCopies `json:"missing_copies,omitempty"`
 	// Loss is empty unless the end of the log is in none of the log stores.
 	Loss string `json:"loss,omitempty"`
 	// Requests has the log stores' list prices, with their charges for bytes.
@@ -47,6 +51,18 @@ func (b *Bucket) describeLogStores(ctx context.Context) (*LogStoreStatus, error)
 		described.IsBoundaryRecent, err = b.isEntryRecent(ctx, status.Boundary)
 	}
 	return described, err
+}
+
+// findMissingCopies takes the result of listLog, and compares the log stores as far as that shows the log to be committed.
+func (b *Bucket) findMissingCopies(ctx context.Context, descriptions []checkpoint.Description, records []registry.Record, objects []logstore.ObjectInfo) ([]mirror.MissingCopies, error) {
+	if !b.LogStore.IsSeparate() || len(objects) == 0 {
+		return nil, nil
+	}
+	committed, err := b.FindWitness(ctx, nil, records, []uint64{objects[len(objects)-1].Position})
+	if err != nil {
+		return nil, err
+	}
+	return b.LogStore.FindMissingCopies(ctx, max(objects[0].Position, findRestorePoints(descriptions).fallback.Position+1), committed.Position)
 }
 
 // isEntryRecent reports whether the log has reached position within boundarySettlingTime, or has yet to.
@@ -95,6 +111,11 @@ func (s Status) writeLogStores(output io.Writer) {
 		fmt.Fprintf(output, "\nLog stores\tCHANGING: new entries go to %s, but members have yet to confirm the last `tailrace log-stores`", formatURLs(l.ActiveURLs))
 	case !l.IsComplete:
 		fmt.Fprintf(output, "\nLog stores\tDEGRADED: new entries go to %s, expected %s", formatURLs(l.ActiveURLs), formatURLs(l.ExpectedURLs))
+	case len(l.MissingCopies) > 0:
+		fmt.Fprintf(output, "\nLog stores\tDEGRADED: new entries go to %s", formatURLs(l.ActiveURLs))
+		for _, copies := range l.MissingCopies {
+			fmt.Fprintf(output, "; %s", commandline.EscapeText(copies.String()))
+		}
 	case len(l.ActiveURLs) == 1:
 		fmt.Fprintf(output, "\nLog stores\t%s, without a mirror", formatURLs(l.ActiveURLs))
 	default:

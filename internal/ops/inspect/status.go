@@ -154,6 +154,11 @@ func (b *Bucket) takeSurveyOnce(ctx context.Context) (_ survey, err error) {
 	if err := group.Wait(); err != nil {
 		return survey{}, err
 	}
+	if status.LogStores != nil {
+		if status.LogStores.MissingCopies, err = b.findMissingCopies(ctx, status.Checkpoints, records, objects); err != nil {
+			return survey{}, err
+		}
+	}
 	status.Log.Gaps, err = b.findGaps(ctx, status.Checkpoints, records, objects)
 	return survey{status, records, objects}, err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/replica"
@@ -46,6 +47,8 @@ type Verification struct {
 	UnreadEntryCount uint64 `json:"unread_entries,omitzero"`
 	// UnreadCheckpointCount retained checkpoints were only listed too.
 	UnreadCheckpointCount int `json:"unread_checkpoints,omitzero"`
+	// MissingCopies are whole, but only in one log store of a mirror.
+	MissingCopies []mirror.MissingCopies `json:"missing_copies,omitempty"`
 	// Move is nil unless the cluster has moved away, or is about to.
 	Move *MoveStatus `json:"move,omitempty"`
 }
@@ -99,6 +102,9 @@ func (v *verifier) run(ctx context.Context) error {
 		return err
 	}
 	v.Problems = append(v.Problems, gaps...)
+	if v.MissingCopies, err = v.findMissingCopies(ctx, v.Checkpoints, records, objects); err != nil {
+		return err
+	}
 	if err := v.verifyEntries(ctx, objects); err != nil {
 		return err
 	}
@@ -118,6 +124,9 @@ func (v *verifier) run(ctx context.Context) error {
 		return err
 	}
 	v.Problems = slices.Concat(v.Problems, stops, windowProblems)
+	if v.LogLoss != nil {
+		v.Problems = append(v.Problems, Problem{Key: logformat.FormatName(v.Position + 1), Description: "and any later entries cannot be read: " + v.LogLoss.Error()})
+	}
 	if err := v.verifyWindowEntries(ctx); err != nil {
 		return err
 	}
@@ -322,6 +331,9 @@ func (v Verification) WriteText(output io.Writer) error {
 	}
 	for _, problem := range v.Problems {
 		fmt.Fprintf(&text, "  %s\n", commandline.EscapeText(problem.String()))
+	}
+	for _, copies := range v.MissingCopies {
+		fmt.Fprintf(&text, "Not mirrored: %s\n", commandline.EscapeText(copies.String()))
 	}
 	if v.Revision == 0 {
 		text.WriteString("No revision can be restored from the bucket\n")

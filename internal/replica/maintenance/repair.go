@@ -203,6 +203,14 @@ func (r *Repairer) scanBucket(ctx context.Context, log checkpoint.Log, reportedP
 			}
 		}
 	}
+	missingCopies, err := r.config.LogStore.FindMissingCopies(ctx, max(basePosition, r.GetDamagedPosition())+1, appliedPosition)
+	if retry.IgnoreUnreadable(err) != nil {
+		return err
+	}
+	for _, copies := range missingCopies {
+		r.config.Logger.Warn("writing checkpoints above entries that only one log store has", "missing", copies)
+		r.requestCheckpoints(copies.LastPosition)
+	}
 	if len(reportedPositions) > 0 {
 		if err := r.replaceRetiredCheckpoints(ctx, current.GetNewest().Position, appliedPosition); err != nil {
 			return err

@@ -26,6 +26,10 @@ type chainOracle struct {
 	checkpointedPosition uint64
 	// hasDeletedEntries lets a member that lags report a gap, and restore a checkpoint.
 	hasDeletedEntries bool
+	// hasStray is set once a log store has had an entry of another cluster.
+	hasStray bool
+	// hasLostSurvivor is set once a register names a bucket that was emptied before. The cluster then stops, but gives no wrong answer.
+	hasLostSurvivor bool
 }
 
 type observedChain struct {
@@ -33,6 +37,8 @@ type observedChain struct {
 	survivor cluster.LogBucket
 	// headObjects holds the first object that the head had at each position.
 	headObjects map[uint64][]byte
+	// tailStrays are decided once the head has them too, or the register names the tail.
+	tailStrays map[uint64][]byte
 }
 
 func newChainOracle(w *simulatedCluster) *chainOracle {
@@ -53,7 +59,7 @@ func (o *chainOracle) findChain(segment uint64) *observedChain {
 }
 
 func (o *chainOracle) addChain(chain cluster.Chain) {
-	o.chains = append(o.chains, &observedChain{Chain: chain, headObjects: map[uint64][]byte{}})
+	o.chains = append(o.chains, &observedChain{Chain: chain, headObjects: map[uint64][]byte{}, tailStrays: map[uint64][]byte{}})
 }
 
 func (o *chainOracle) observeMainMutation(mutation simstore.Mutation) {
@@ -103,10 +109,13 @@ func (o *chainOracle) observeSurvivor(chain *observedChain, survivor cluster.Log
 	if chain.survivor = survivor; !o.isIntact(survivor) && o.isNeeded(chain) {
 		// The bucket was lost between its proposer's last check and the PUT, while the other one seemed to have failed.
 		w.recorder.addCount("mirror: both buckets failed", 1)
-		w.mayAnswersBeWrong, w.mayMembersStop, w.mayGuardsFire = true, true, true
+		o.hasLostSurvivor, w.mayMembersStop, w.mayGuardsFire = true, true, true
 	}
 	if survivor != chain.Head {
 		w.recorder.addCount("mirror: the tail survives", 1)
+		for _, position := range slices.Sorted(maps.Keys(chain.tailStrays)) {
+			o.decideEntry(position, chain.tailStrays[position])
+		}
 		return
 	}
 	w.recorder.addCount("mirror: the head survives", 1)
@@ -132,10 +141,14 @@ func (o *chainOracle) observeLogMutation(b *logBucket, mutation simstore.Mutatio
 		w.failf(propertyDurability, "%v of position %d in %s, to which it has no route", mutation.Operation, position, b.url)
 	case mutation.Operation != simstore.OperationCreate:
 		w.oracle.observeMutation(mutation)
+	case b.url == chain.Tail.URL && !o.isIntact(chain.Tail) && chain.tailStrays[position] != nil:
+		// The stray was deleted with the bucket, whose answers no longer count.
 	case b.url == chain.Tail.URL, chain.Tail.URL == "", chain.survivor == chain.Head:
 		o.decideEntry(position, mutation.Body)
 	case chain.headObjects[position] == nil:
-		chain.headObjects[position] = mutation.Body
+		if chain.headObjects[position] = mutation.Body; bytes.Equal(chain.tailStrays[position], mutation.Body) {
+			o.decideEntry(position, mutation.Body)
+		}
 	}
 }
 
@@ -183,10 +196,14 @@ func (o *chainOracle) isNeeded(chain *observedChain) bool {
 	return chain.FirstSegment >= o.findChain((o.checkpointedPosition+1)/o.simulatedCluster.scenario.SegmentSize).FirstSegment
 }
 
-// emptyIfRedundant empties b, unless the documentation allows that to lose data.
-func (o *chainOracle) emptyIfRedundant(b *logBucket) bool {
+// isRedundant reports whether the documentation promises that the loss of b loses no data.
+func (o *chainOracle) isRedundant(b *logBucket) bool {
 	o.getLast()
-	if slices.ContainsFunc(o.chains, func(chain *observedChain) bool { return o.isNeeded(chain) && o.countIntactCopies(chain, b) == 0 }) {
+	return !slices.ContainsFunc(o.chains, func(chain *observedChain) bool { return o.isNeeded(chain) && o.countIntactCopies(chain, b) == 0 })
+}
+
+func (o *chainOracle) emptyIfRedundant(b *logBucket) bool {
+	if b.isInUse || !o.isRedundant(b) {
 		return false
 	}
 	o.removeObjects(b, "mirror: bucket emptied", b.ListKeys(""))
@@ -204,12 +221,10 @@ func (o *chainOracle) deleteDispensableEntries(b *logBucket) {
 }
 
 func (o *chainOracle) removeObjects(b *logBucket, event string, keys []string) {
-	w, onMutation := o.simulatedCluster, b.OnMutation
+	w := o.simulatedCluster
 	w.recorder.tracef("%s: %s", b.url, event)
 	w.recorder.addCount(event, 1)
-	b.OnMutation = nil
 	for _, key := range keys {
-		b.Remove(key)
+		b.removeSilently(key)
 	}
-	b.OnMutation = onMutation
 }

@@ -56,7 +56,7 @@ func (s *scenario) addLogStores(random *rand.Rand) {
 	}
 	s.Duration = max(s.Duration, chooseOne(random, 16*time.Second, 40*time.Second))
 	s.MaxFaultDuration, s.MaxThinkTime = max(s.MaxFaultDuration, 6*time.Second), max(s.MaxThinkTime, s.Duration/80)
-	for _, candidate := range []fault{
+	for _, candidate := range append([]fault{
 		{name: "log store outage", inject: injectLogStoreOutage},
 		{name: "log store refuses writes", inject: injectLogWriteOutage},
 		{name: "bad link to a log store", inject: injectLogStoreLink},
@@ -65,7 +65,7 @@ func (s *scenario) addLogStores(random *rand.Rand) {
 		{name: "loss of a log store", inject: injectLogStoreLoss},
 		newChainLossFault(),
 		{name: "replacement of a log store", inject: injectLogStoreReplacement},
-	} {
+	}, listReuseFaults()...) {
 		s.Faults = append(s.Faults, slices.Repeat([]fault{candidate}, chooseOne(random, 0, 1, 3))...)
 	}
 }
@@ -92,6 +92,18 @@ type logBucket struct {
 	budget *budgetChecker
 	// writeOutcome, if set, is the outcome of every mutation.
 	writeOutcome *simstore.Outcome
+	// isInUse is set while a fault deletes the bucket, or has given it to another cluster.
+	isInUse bool
+	// reusedAt is nil unless another cluster has the bucket. It has the time at which that began, by the clock of each process that ran then.
+	reusedAt map[*process]time.Duration
+}
+
+// removeSilently hides the deletion from the oracle.
+func (b *logBucket) removeSilently(key string) {
+	onMutation := b.OnMutation
+	b.OnMutation = nil
+	b.Remove(key)
+	b.OnMutation = onMutation
 }
 
 // createLogStores does what `tailrace init --log-store` does.
@@ -141,6 +153,7 @@ func (p *process) openLogBucket(_ context.Context, url string) (mirror.Bucket, e
 			if _, isEntry := logformat.ParseKey(key); isEntry && operation == simstore.OperationCreate && p.member.onClaim != nil {
 				p.member.onClaim()
 			}
+			b.checkRequestToReusedBucket(p, operation, key)
 			b.Faults, client.Outage = w.bucket.Faults, cmp.Or(p.member.outage, p.member.logOutages[url])
 			return p.chooseOutcome(operation, key, b.budget, cmp.Or(client.Outage, b.Outage), cmp.Or(b.writeOutcome, p.member.writeOutcome))
 		}

@@ -51,14 +51,19 @@ func listMistakes() []mistake {
 var guardMessages = []string{
 	"ignoring a report of a committed log position",
 	"members know different entries",
-	"a log object of another cluster",
+	strayMessage,
 	"a log object that this member has applied",
 	"replacing an incomplete checkpoint",
 	"not serving until a running member",
 	"deleting retirement markers",
 }
 
+const strayMessage = "a log object of another cluster"
+
 func (w *simulatedCluster) checkLogMessage(p *process, message string) {
+	if w.chains != nil && w.chains.hasStray && strings.HasPrefix(message, strayMessage) {
+		return
+	}
 	if !w.mayGuardsFire && slices.ContainsFunc(guardMessages, func(start string) bool { return strings.HasPrefix(message, start) }) {
 		w.failf(propertyNoFalseAlarm, "%s logged %q", p.name, message)
 	}
@@ -71,11 +76,6 @@ func (w *simulatedCluster) observeContradiction(p *process, err error) bool {
 	}
 	if w.chains != nil && w.chains.hasDeletedEntries && errors.Is(err, replica.ErrRestoreRequired) {
 		return true
-	}
-	if w.chains != nil && w.chains.hasDeletedEntries && strings.Contains(err.Error(), "has two winners") {
-		// Known issue 1.42: the member's late PUT has created a deleted entry that it knows. The cluster then needs an operator.
-		w.recorder.addCount("mirror: stop at a late PUT", 1)
-		w.mayAnswersBeWrong, w.mayMembersStop, w.mayGuardsFire = true, true, true
 	}
 	if !w.mayMembersStop {
 		w.failf(propertyNoFalseAlarm, "%s stopped: %v", p.name, err)

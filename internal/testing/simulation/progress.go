@@ -25,7 +25,9 @@ func (w *simulatedCluster) waitWithTimeout(ctx context.Context, timeout time.Dur
 	defer cancel()
 	for !attempt(ctx) {
 		if w.Sleep(ctx, retryDelay) != nil {
-			w.failf(violated, "%v without faults passed before %s", timeout, description)
+			if w.chains == nil || !w.chains.hasLostSurvivor {
+				w.failf(violated, "%v without faults passed before %s", timeout, description)
+			}
 			return
 		}
 	}

@@ -45,6 +45,23 @@ type Pool struct {
 
 // OpenBucket is a mirror.Opener.
 func (p *Pool) OpenBucket(ctx context.Context, storeURL string) (mirror.Bucket, error) {
+	client, err := p.openClient(ctx, storeURL)
+	if err != nil {
+		return nil, err
+	}
+	return client, nil
+}
+
+// CheckLifecycle is objectstore.Backend.CheckLifecycle for the log store at storeURL.
+func (p *Pool) CheckLifecycle(ctx context.Context, storeURL string) error {
+	client, err := p.openClient(ctx, storeURL)
+	if err != nil {
+		return err
+	}
+	return client.CheckLifecycle(ctx)
+}
+
+func (p *Pool) openClient(ctx context.Context, storeURL string) (*Client, error) {
 	if client := p.findOrAdd(storeURL, nil); client != nil {
 		return client, nil
 	}

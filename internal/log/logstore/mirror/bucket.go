@@ -153,7 +153,7 @@ func (l link) isLost() bool {
 func (l link) hasFailed() bool { return l.getCondition() == conditionFailed }
 
 // isReadable may be true for a bucket that refuses writes.
-func (l link) isReadable() bool { return !l.isLost() && !l.isOverdue(&l.checks) }
+func (l link) isReadable() bool { return !l.isLost() && !l.isOverdue(&l.checks) && !l.hasFailedReads() }
 
 // waitForMarker returns nil once check or a later one has found the marker. The bucket then had all of its entries when check was requested.
 func (l link) waitForMarker(ctx context.Context, check checkNumber) error {
@@ -243,4 +243,34 @@ func (l link) probeKey(ctx context.Context, key string) error {
 		_, err := store.GetPrefix(ctx, key, 1)
 		return err
 	})
+}
+
+// guardedBucket is the client of a link, whose mutations follow link.waitForRecentMarker.
+type guardedBucket struct {
+	objectstore.Store
+	link link
+}
+
+// guardLinks omits the links whose client is not open yet.
+func guardLinks(links []link) (stores []objectstore.Store) {
+	for _, l := range links {
+		if client := l.client.Load(); client != nil {
+			stores = append(stores, guardedBucket{*client, l})
+		}
+	}
+	return stores
+}
+
+func (g guardedBucket) Create(ctx context.Context, key string, body []byte) error {
+	if err := g.link.waitForRecentMarker(ctx); err != nil {
+		return err
+	}
+	return g.Store.Create(ctx, key, body)
+}
+
+func (g guardedBucket) Delete(ctx context.Context, keys ...string) error {
+	if err := g.link.waitForRecentMarker(ctx); err != nil {
+		return err
+	}
+	return g.Store.Delete(ctx, keys...)
 }

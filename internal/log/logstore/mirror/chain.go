@@ -3,7 +3,6 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -30,8 +30,8 @@ var (
 )
 
 type registerObject struct {
-	FormatVersion int               `json:"format_version"`
-	Survivor      cluster.LogBucket `json:"survivor"`
+	objectHeader
+	Survivor cluster.LogBucket `json:"survivor"`
 	// The positions below MirroredEnd were committed before the register existed, so both buckets got them. Release 0.4 omits it.
 	MirroredEnd uint64 `json:"mirrored_end,string,omitempty"`
 }
@@ -177,7 +177,13 @@ func (c *chain) createEntry(ctx context.Context, key string, body []byte) error 
 		}
 		isDifferent = errors.Is(err, ErrCopiesDiffer)
 		return true, err
-	}, func(ctx context.Context, sole link) error { return sole.createObject(ctx, key, body) })
+	}, func(ctx context.Context, sole link) error {
+		// The survivor may have lost the entry.
+		if position, _ := logformat.ParseKey(key); position < c.getMirroredEnd() {
+			return fmt.Errorf("%s: %w", key, objectstore.ErrExists)
+		}
+		return sole.createObject(ctx, key, body)
+	})
 	if isDifferent && errors.Is(err, objectstore.ErrExists) {
 		return fmt.Errorf("%w: %w", ErrCopiesDiffer, err)
 	}
@@ -299,38 +305,31 @@ func (c *chain) readRegister(ctx context.Context) error {
 	if c.getSole() != nil {
 		return nil
 	}
-	key := c.formatRegisterKey()
-	body, err := c.store.Store.Get(ctx, key)
-	if errors.Is(err, objectstore.ErrNotFound) {
+	var object registerObject
+	if _, err := c.store.readOwnObject(ctx, c.formatRegisterKey(), &object); errors.Is(err, objectstore.ErrNotFound) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	var object registerObject
-	if err := decodeObject(key, body, &object, &object.FormatVersion); err != nil {
+	return c.applyRegister(object)
+}
+
+// proposeSurvivor returns nil once the register names a survivor, which need not be links[index]. It makes one attempt.
+func (c *chain) proposeSurvivor(ctx context.Context, index int, mirroredEnd uint64) error {
+	object := registerObject{c.store.newObjectHeader(), cluster.LogBucket{URL: c.links[index].url, ID: c.links[index].id}, mirroredEnd}
+	if err := createOwnObject(ctx, c.store, c.formatRegisterKey(), &object); err != nil {
 		return err
 	}
+	return c.applyRegister(object)
+}
+
+func (c *chain) applyRegister(object registerObject) error {
 	index := slices.Index([]cluster.LogBucket{c.Head, c.Tail}, object.Survivor)
 	if index < 0 {
-		return fmt.Errorf("%s names %+v, which is not in its chain", key, object.Survivor)
+		return fmt.Errorf("%s names %+v, which is not in its chain", c.formatRegisterKey(), object.Survivor)
 	}
 	c.setSurvivor(index, object.MirroredEnd)
 	return nil
-}
-
-// proposeSurvivor makes one attempt to have the register name a survivor, which need not be links[index].
-func (c *chain) proposeSurvivor(ctx context.Context, index int, mirroredEnd uint64) error {
-	body, err := json.Marshal(registerObject{formatVersion, cluster.LogBucket{URL: c.links[index].url, ID: c.links[index].id}, mirroredEnd})
-	if err != nil {
-		return err
-	}
-	switch err = c.store.Store.Create(ctx, c.formatRegisterKey(), body); {
-	case err == nil:
-		c.setSurvivor(index, mirroredEnd)
-	case errors.Is(err, objectstore.ErrExists), errors.Is(err, objectstore.ErrConflict):
-		err = c.readRegister(ctx)
-	}
-	return err
 }
 
 func (c *chain) setSurvivor(index int, mirroredEnd uint64) {

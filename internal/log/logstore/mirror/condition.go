@@ -88,6 +88,11 @@ func (b *bucket) getCondition() condition {
 	return tests.getCondition(b.store.tasks.Now())
 }
 
+func (b *bucket) hasFailedReads() bool {
+	tests := b.getTests()
+	return tests.getCondition(b.store.tasks.Now()) == conditionFailed
+}
+
 func (l link) getCondition() condition {
 	if l.isLost() {
 		return conditionFailed

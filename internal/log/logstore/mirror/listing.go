@@ -99,7 +99,7 @@ func (c *chain) listUnavailable(ctx context.Context, afterKey string, limit int,
 		if err != nil {
 			return nil, nil, err
 		}
-		isRead, err := c.readFormerMirror(ctx, newListRequest(afterKey, limit, &page))
+		isRead, err := c.readFormerMirror(ctx, true, newListRequest(afterKey, limit, &page))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -123,6 +123,7 @@ func newListRequest(afterKey string, limit int, objects *[]objectstore.ObjectInf
 }
 
 // listEntries lists the deciding bucket. For a process that cannot copy, it adds the head of a mirrored chain, as readUncopiedEntry does.
+// For any command, it adds what readFormerMirror would find.
 func (c *chain) listEntries(ctx context.Context, afterKey string, limit int) (objects []objectstore.ObjectInfo, err error) {
 	list := newListRequest(afterKey, limit, &objects)
 	err = c.execute(ctx, checkAtOnce, func(ctx context.Context) (bool, error) {
@@ -136,6 +137,11 @@ func (c *chain) listEntries(ctx context.Context, afterKey string, limit int) (ob
 		objects = mergePages(objects, headObjects, limit)
 		return false, err
 	}, func(ctx context.Context, sole link) error { return sole.sendUnlessLost(ctx, list) })
+	if endKey := logformat.FormatKey(c.getMirroredEnd()); err == nil && c.store.config.Role != RoleMember && c.getMirroredEnd() != 0 && afterKey < endKey {
+		var copies []objectstore.ObjectInfo
+		_, err = c.readFormerMirror(ctx, false, newListRequest(afterKey, limit, &copies))
+		objects = mergePages(objects, slices.DeleteFunc(copies, func(object objectstore.ObjectInfo) bool { return object.Key >= endKey }), limit)
+	}
 	return objects, err
 }
 

@@ -65,17 +65,36 @@ func (c *chain) getMirroredEnd() uint64 {
 	return c.mirroredEnd
 }
 
-// readFormerMirror sends a command's read to the bucket that is not the survivor. Its entries count only below getMirroredEnd.
-// isRead is false if that bucket is lost too, or lacks the entry. An outage is an error, unless the operator accepts a gap.
-func (c *chain) readFormerMirror(ctx context.Context, read request) (isRead bool, err error) {
-	former := c.getHead()
+// waitForFirstCheck returns nil once l.isReadable rests on evidence. A process that has just started has yet to find a bucket lost or silent.
+func (c *chain) waitForFirstCheck(ctx context.Context, l link) error {
+	for l.getMarker().lastAnswered < l.firstCheck && l.isReadable() {
+		c.markUsed()
+		waitContext, cancel := c.store.tasks.WithTimeout(ctx, tickInterval)
+		if l.waitForCheck(waitContext, l.requestCheck(checkShared)) != nil {
+			_ = c.store.tasks.Sleep(waitContext, tickInterval) // It paces the checks that fail at once.
+		}
+		if cancel(); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// readFormerMirror sends a read to the bucket that is not the survivor. Its entries count only below getMirroredEnd. isRead is
+// false if that bucket is lost or lacks the entry, and in its outage unless isRequired: the survivor has then not answered either.
+func (c *chain) readFormerMirror(ctx context.Context, isRequired bool, read request) (isRead bool, err error) {
+	s, former := c.store, c.getHead()
 	if c.getSole().bucket == former.bucket {
 		former = c.getTail()
 	}
-	if former.isLost() || c.store.config.SkipsUnreachable && former.isUnreachableFor(outageTimeout) {
+	if err := c.waitForFirstCheck(ctx, former); err != nil {
+		return false, err
+	}
+	switch {
+	case former.isLost() || !isRequired && !former.isReadable() || s.config.SkipsUnreachable && former.isUnreachableFor(outageTimeout):
 		return false, nil
-	} else if !former.isReadable() {
-		return false, fmt.Errorf("%w: %s, which has the copies from position %d", ErrUnavailable, former.url, c.FirstSegment*c.store.config.Identity.SegmentSize)
+	case !former.isReadable():
+		return false, fmt.Errorf("%w: %s, which has the copies from position %d", ErrUnavailable, former.url, c.FirstSegment*s.config.Identity.SegmentSize)
 	}
 	if err = former.sendUnlessLost(ctx, read); errors.Is(err, objectstore.ErrNotFound) {
 		return false, nil

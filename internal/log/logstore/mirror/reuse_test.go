@@ -247,3 +247,77 @@ func TestStatusIsCompleteOnlyOnceWithdrawnBucketIsOutOfUse(t *testing.T) {
 		})
 	}
 }
+
+func TestLateRouteAndRegisterOfAnotherLogAreIgnored(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		const otherBucket = `{"url":"s3://head","id":"99"}`
+		for _, segment := range []uint64{1, 2, 500} {
+			f.main.Set(formatRouteKey(segment), []byte(`{"format_version":1,"log_id":"99","first_segment":0,"head":`+otherBucket+`}`))
+		}
+		f.main.Set(registerPrefix+"00000000000000000000", []byte(`{"format_version":1,"log_id":"99","survivor":`+otherBucket+`}`))
+		p := f.startMembers(2)[0]
+		require.Nil(t, p.contradiction)
+		f.createEntries(p, 1, 20)
+		require.True(t, f.readStatus().IsComplete())
+
+		f.buckets[headURL].Outage = simstore.OutageRefuse
+		f.sleep(3 * time.Second)
+		f.createEntries(f.members[1], 21, 21)
+		f.buckets[headURL].Outage = simstore.OutageNone
+		assert.Equal(t, []string{tailURL}, f.readStatus().ActiveURLs)
+		assert.Equal(t, listRange(1, 21), f.listPositions(f.startProcess(RoleReader), 0, 0))
+	})
+}
+
+func TestSurvivorThatLostEntriesHasNoVacancy(t *testing.T) {
+	for survivorURL, failedURL := range map[string]string{headURL: tailURL, tailURL: headURL} {
+		runFixture(t, func(f *fixture) {
+			p := f.startMembers(2)[0]
+			f.createEntries(p, 1, 3)
+			f.advanceMembers(3)
+			f.buckets[survivorURL].Remove(firstKey)
+			f.buckets[failedURL].Outage = simstore.OutageRefuse
+			f.sleep(3 * time.Second)
+			require.Equal(t, []string{survivorURL}, p.GetStatus().ActiveURLs)
+			assert.ErrorIs(t, p.Create(f.ctx, firstKey, []byte("late")), objectstore.ErrExists)
+
+			f.buckets[failedURL].Outage = simstore.OutageNone
+			f.sleep(time.Second)
+			reader := f.startProcess(RoleReader)
+			assert.Equal(t, listRange(1, 3), f.listPositions(reader, 0, 0))
+			for _, process := range []*process{p, reader} {
+				body, err := process.Get(f.ctx, firstKey)
+				require.NoError(t, err)
+				assert.Equal(t, firstKey, string(body))
+			}
+		})
+	}
+}
+
+func TestStatusWithoutMembersOmitsEmptiedBucket(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.emptyBucket(headURL)
+		assert.Equal(t, []string{tailURL}, f.readStatus().ActiveURLs)
+	})
+}
+
+func TestComparisonFindsWhatEitherBucketLacks(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startMembers(1)[0]
+		f.createEntries(p, 1, 9)
+		f.buckets[headURL].Remove(logformat.FormatKey(2))
+		f.buckets[headURL].Set(logformat.FormatKey(3), []byte("other entry"))
+		f.buckets[headURL].Set(logformat.FormatKey(4), nil)
+		f.buckets[tailURL].Remove(logformat.FormatKey(5))
+		f.buckets[tailURL].Remove(logformat.FormatKey(9))
+		missing, coveredPosition, err := p.CompareCopies(f.ctx, 1, 8, 100)
+		require.NoError(t, err)
+		assert.Equal(t, []MissingCopies{{headURL, 2, 2, 3}, {tailURL, 1, 5, 5}}, missing)
+		assert.Equal(t, uint64(8), coveredPosition)
+
+		missing, coveredPosition, err = p.CompareCopies(f.ctx, 1, 8, 2)
+		require.NoError(t, err)
+		assert.Equal(t, []MissingCopies{{headURL, 1, 2, 2}}, missing)
+		assert.Equal(t, uint64(2), coveredPosition)
+	})
+}

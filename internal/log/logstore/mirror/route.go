@@ -3,7 +3,6 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -21,8 +20,9 @@ import (
 // chain of the one before or begins a new chain. So a route also covers all segments from the first one of its chain.
 
 const (
-	routePrefix   = "routes/"
-	formatVersion = 1
+	routePrefix = "routes/"
+	// routePageSize lets one listing pass a few routes of another log.
+	routePageSize = 4
 	// maxRouteLead bounds Store.routeLead, beyond the claim window.
 	maxRouteLead = 512
 )
@@ -31,24 +31,13 @@ const (
 var errNoRoute = fmt.Errorf("its segment has no route yet: %w", objectstore.ErrNotFound)
 
 type routeObject struct {
-	FormatVersion int `json:"format_version"`
+	objectHeader
 	cluster.Chain
 }
 
 // formatRouteKey sorts the newest route first, so that one request finds it.
 func formatRouteKey(segment uint64) string {
 	return fmt.Sprintf("%s%020d", routePrefix, math.MaxUint64-segment)
-}
-
-// decodeObject decodes the route or register at key into object, which has the field version.
-func decodeObject(key string, body []byte, object any, version *int) error {
-	if err := json.Unmarshal(body, object); err != nil {
-		return fmt.Errorf("%s: %w", key, err)
-	}
-	if *version != formatVersion {
-		return fmt.Errorf("%s has format version %d, expected %d (upgrade tailrace)", key, *version, formatVersion)
-	}
-	return nil
 }
 
 // lookUpChain returns the chain of segment, or else nil and the segment whose route tells most: the last one before the next known chain, if any.
@@ -136,40 +125,27 @@ func (s *Store) createRoute(ctx context.Context, segment uint64, proposal cluste
 	if s.config.Role == RoleReader {
 		return errors.New("a read-only log store cannot create a route")
 	}
-	body, err := json.Marshal(routeObject{formatVersion, proposal})
-	if err != nil {
+	object := routeObject{s.newObjectHeader(), proposal}
+	if err := createOwnObject(ctx, s, formatRouteKey(segment), &object); err != nil {
 		return err
 	}
-	switch err = s.Store.Create(ctx, formatRouteKey(segment), body); {
-	case err == nil:
-		err = s.addRoute(segment, proposal)
-	case errors.Is(err, objectstore.ErrExists), errors.Is(err, objectstore.ErrConflict):
-		if err = s.readRoute(ctx, segment); errors.Is(err, errNoRoute) {
-			err = fmt.Errorf("%s: %w", formatRouteKey(segment), objectstore.ErrConflict)
-		}
-	}
-	return err
+	return s.addRoute(segment, object.Chain)
 }
 
 func (s *Store) readRoute(ctx context.Context, segment uint64) error {
-	key := formatRouteKey(segment)
-	body, err := s.Store.Get(ctx, key)
-	if errors.Is(err, objectstore.ErrNotFound) {
+	var object routeObject
+	if _, err := s.readOwnObject(ctx, formatRouteKey(segment), &object); errors.Is(err, objectstore.ErrNotFound) {
 		return errNoRoute
 	} else if err != nil {
 		return err
-	}
-	var object routeObject
-	if err := decodeObject(key, body, &object, &object.FormatVersion); err != nil {
-		return err
-	}
-	if err := object.Validate(); err != nil {
-		return fmt.Errorf("%s: %w", key, err)
 	}
 	return s.addRoute(segment, object.Chain)
 }
 
 func (s *Store) addRoute(segment uint64, route cluster.Chain) error {
+	if err := route.Validate(); err != nil {
+		return fmt.Errorf("%s: %w", formatRouteKey(segment), err)
+	}
 	added := s.newChain(route, segment)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -200,14 +176,16 @@ func (s *Store) loadRoutes(ctx context.Context) error {
 
 // readLastRoute finds a route that was the last one during the call. The listing is only a shortcut, because a faulty one can be empty.
 func (s *Store) readLastRoute(ctx context.Context) error {
-	objects, err := s.Store.List(ctx, routePrefix+"1", 1)
+	objects, err := s.Store.List(ctx, routePrefix+"1", routePageSize)
 	if err != nil {
 		return err
 	}
 	for _, object := range objects {
 		number, parseErr := strconv.ParseUint(strings.TrimPrefix(object.Key, routePrefix), 10, 64)
 		if _, lastSegment := s.getLastRoute(); parseErr == nil && math.MaxUint64-number > lastSegment {
-			err = s.readRoute(ctx, math.MaxUint64-number)
+			if err := s.readRoute(ctx, math.MaxUint64-number); err != nil && !errors.Is(err, errNoRoute) {
+				return err
+			}
 		}
 	}
 	for err == nil {

@@ -7,6 +7,8 @@
 //	route.go       which chain holds a segment
 //	chain.go       claims and reads in a chain, and its register
 //	difference.go  what follows if the tail holds another object than the head
+//	object.go      which routes and registers are this log's
+//	copies.go      whether both buckets still have the same entries
 //	listing.go     listings across chains
 //	bucket.go      whether a bucket answers
 //	marker.go      whether a bucket still held its entries when it answered
@@ -173,15 +175,14 @@ func (s *Store) readObject(ctx context.Context, key string, read request) error 
 	if err != nil {
 		return err
 	}
-	if err = c.readEntry(ctx, key, read); !errors.Is(err, ErrUnavailable) || s.config.Role == RoleMember {
-		return err
-	}
-	if position < c.getMirroredEnd() {
-		if isRead, copyErr := c.readFormerMirror(ctx, read); isRead || copyErr != nil {
+	err = c.readEntry(ctx, key, read)
+	isUnavailable := errors.Is(err, ErrUnavailable) && s.config.Role != RoleMember
+	if (isUnavailable || errors.Is(err, objectstore.ErrNotFound)) && position < c.getMirroredEnd() {
+		if isRead, copyErr := c.readFormerMirror(ctx, isUnavailable, read); isRead || copyErr != nil {
 			return copyErr
 		}
 	}
-	if errors.Is(err, errOmitted) {
+	if isUnavailable && errors.Is(err, errOmitted) {
 		c.reportOmission()
 		// Without later entries, a gap would look like the end of the log.
 		if hasLaterEntries, _ := c.checkLaterEntries(ctx); hasLaterEntries {
@@ -268,24 +269,14 @@ func (s *Store) GetBoundary() uint64 { return s.boundary.Load() }
 // IsMirrored reports whether the last known chain has two buckets, even if one has failed.
 func (s *Store) IsMirrored() bool { return len(s.getLastChain().links) > 1 }
 
-// ListActiveBuckets returns the clients of the buckets that take new entries, as far as they are open.
-func (s *Store) ListActiveBuckets() (stores []objectstore.Store) {
-	for _, l := range s.getLastChain().listActiveLinks() {
-		if client := l.client.Load(); client != nil {
-			stores = append(stores, *client)
-		}
-	}
-	return stores
+// ListActiveBuckets returns the buckets that take new entries.
+func (s *Store) ListActiveBuckets() []objectstore.Store {
+	return guardLinks(s.getLastChain().listActiveLinks())
 }
 
 // ListChainBuckets is ListActiveBuckets with the other bucket of the last chain, unless that is lost or unreachable.
-func (s *Store) ListChainBuckets() (stores []objectstore.Store) {
-	for _, l := range s.getLastChain().links {
-		if client := l.client.Load(); client != nil && l.isReadable() {
-			stores = append(stores, *client)
-		}
-	}
-	return stores
+func (s *Store) ListChainBuckets() []objectstore.Store {
+	return guardLinks(slices.DeleteFunc(slices.Clone(s.getLastChain().links), func(l link) bool { return !l.isReadable() }))
 }
 
 // CountDateJumps is the sum of objectstore.Clock.CountDateJumps over the log stores.
@@ -322,13 +313,29 @@ func (s *Store) GetStatus() Status {
 	}
 }
 
-// ReadStatus is GetStatus after one attempt to read the last route and its register.
+// ReadStatus is GetStatus after one attempt to read the last route, its register and its markers. It omits a
+// bucket that is lost or unreachable beside one that works, because no member may be running to name the survivor.
 func (s *Store) ReadStatus(ctx context.Context) (Status, error) {
 	if err := s.readLastRoute(ctx); err != nil {
 		return Status{}, err
 	}
-	err := s.getLastChain().readRegister(ctx)
-	return s.GetStatus(), err
+	c := s.getLastChain()
+	if err := c.readRegister(ctx); err != nil {
+		return Status{}, err
+	}
+	var readableURLs []string
+	for _, l := range c.listActiveLinks() {
+		if err := c.waitForFirstCheck(ctx, l); err != nil {
+			return Status{}, err
+		} else if l.isReadable() {
+			readableURLs = append(readableURLs, l.url)
+		}
+	}
+	status := s.GetStatus()
+	if len(readableURLs) > 0 && len(readableURLs) < len(status.ActiveURLs) {
+		status.ActiveURLs, status.CopyCount = readableURLs, len(readableURLs)
+	}
+	return status, nil
 }
 
 // IsComplete reports whether new entries go to all of the expected log stores.

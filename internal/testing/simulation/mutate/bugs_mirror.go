@@ -19,7 +19,7 @@ var mirrorBugs = []bug{
 	{"mirror-probes-only-tail", "promise 3|no guard fires", []substitution{{chainPath,
 		"		} else if headErr != nil {\n			return true, headErr", "		} else if headErr != nil || true {\n			return true, objectstore.ErrNotFound"}}},
 	{"mirror-trusts-earlier-check", "promise 1|promise 2", []substitution{{"log/logstore/mirror/marker.go",
-		"	if urgency == checkShared {\n", "	if s.tasks.Now()-m.readAt < 1500*time.Millisecond {\n		return m.lastAnswered\n	}\n	if urgency == checkShared {\n"}}},
+		"	if urgency == checkShared {\n", "	if urgency == checkAtOnce && s.tasks.Now()-m.readAt < 1500*time.Millisecond {\n		return m.lastAnswered\n	}\n	if urgency == checkShared {\n"}}},
 	{"mirror-trusts-dispensable-chain", "promise 1|promise 2", []substitution{{"log/retention/pins.go",
 		"return p.logStore.IsDispensable(ctx, segment*segmentSize)", "return false, nil"}}},
 	{"mirror-skips-register", "promise 3|no guard fires", []substitution{
@@ -29,11 +29,11 @@ var mirrorBugs = []bug{
 	{"mirror-ignores-lost-marker", "promise 1|promise 3|no guard fires|redundancy", []substitution{{"log/logstore/mirror/bucket.go",
 		"&& marker.id != l.id", "&& marker.id != l.id && false"}}},
 	{"mirror-assumes-own-survivor", "promise 1|promise 2|promise 3|no guard fires", []substitution{
-		{chainPath, "		err = c.readRegister(ctx)\n", "		c.setSurvivor(index, 0)\n		err = nil\n"},
+		{chainPath, "c.formatRegisterKey(), &object); err != nil {\n		return err\n	}\n", "c.formatRegisterKey(), &object); err != nil {\n		return err\n	}\n	c.setSurvivor(index, 0)\n"},
 		// The reports seldom let two proposals differ.
 		{monitorPath, "		return r[failed.url].countLead() >= 0", "		return r[survivor.url].failedCount > 0 || r[failed.url].countLead() >= 0"}}},
 	{"mirror-assumes-own-route", "promise 1|promise 2|no guard fires", []substitution{{routePath,
-		"if err = s.readRoute(ctx, segment); errors.Is(err, errNoRoute) {", "if err = s.addRoute(segment, proposal); errors.Is(err, errNoRoute) {"}}},
+		"	return s.addRoute(segment, object.Chain)\n}\n\nfunc (s *Store) readRoute", "	return s.addRoute(segment, proposal)\n}\n\nfunc (s *Store) readRoute"}}},
 	{"mirror-fails-over-without-reports", "redundancy", []substitution{{monitorPath, "	if isAgreed {", "	if isAgreed || true {"}}},
 	{"mirror-returns-to-older-layout", "redundancy", []substitution{
 		{monitorPath, "layout.Generation < last.Generation || layout.Generation == last.Generation && ", ""},
