@@ -205,7 +205,8 @@ func (p *protocol) handleClaimResult(result claimResult) {
 		p.observeOversizedClaim(result.entry.Batches)
 	case !isAnswer:
 		p.counters.UnknownOutcomeCount++
-	case errors.Is(result.err, objectstore.ErrExists):
+	case errors.Is(result.err, objectstore.ErrExists) && !p.isSeparate:
+		// In a separate log, the refusal says nothing of the other buckets.
 		p.checker.PostponeSelfTest(p.tree.countGroupMembers())
 	}
 	s := p.slots[result.entry.Position]

@@ -191,6 +191,7 @@ func (l *Log) runProtocol(ctx context.Context, group *scheduler.Group, p *protoc
 			isConsumerFull:    l.deliveries.isFull(l.config.Tuning.BufferBytes),
 			namesPredecessors: l.namesPredecessors.Load(),
 			boundary:          l.store.GetBoundary(),
+			isSeparate:        l.store.IsSeparate(),
 			isMirrored:        l.store.IsMirrored(),
 		}
 		if l.config.GetLogTime != nil {

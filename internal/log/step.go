@@ -47,8 +47,8 @@ type environment struct {
 	namesPredecessors bool
 	// boundary is from logstore.Store.GetBoundary. An idle member writes empty entries up to it.
 	boundary uint64
-	// isMirrored is from logstore.Store.IsMirrored.
-	isMirrored bool
+	// isSeparate and isMirrored are from logstore.Store.
+	isSeparate, isMirrored bool
 }
 
 // stepContext is the input and output of one step, which the protocol and its parts share.

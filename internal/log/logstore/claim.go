@@ -1,12 +1,12 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/objectstore/selftest"
 )
 
 // This file has the requests of the ordering protocol, which hedges them itself, so each makes one attempt.
@@ -60,10 +60,16 @@ func (s *Store) FetchPrefix(ctx context.Context, position uint64, maxBytes int) 
 	return prefix, s.confirmFetch(ctx, err)
 }
 
-// confirmFetch returns readErr, or else waits for a recent identity check.
+// confirmFetch returns readErr once the response counts.
 func (s *Store) confirmFetch(ctx context.Context, readErr error) error {
 	if objectstore.MayBeUnreadable(readErr) {
 		s.hasReadFailed.Store(true)
+	}
+	if s.mirror != nil && errors.Is(readErr, objectstore.ErrNotFound) {
+		// Log stores answer without the cluster's own prefix, which holds the pins and decides failovers.
+		// The early start keeps the idle polls, a second apart, from ever waiting.
+		s.identity.startCheck(s.bucket.Scheduler.Now() - identityCheckInterval*9/10)
+		return cmp.Or(s.identity.waitForRecentCheck(ctx), readErr)
 	}
 	if readErr != nil {
 		return readErr
@@ -73,16 +79,3 @@ func (s *Store) confirmFetch(ctx context.Context, readErr error) error {
 
 // TakeFetchFailure reports whether a fetch has failed with objectstore.MayBeUnreadable since the last call.
 func (s *Store) TakeFetchFailure() bool { return s.hasReadFailed.Swap(false) }
-
-// TestCreateOnly passes the result of selftest.CheckOverwriteRefused for the log's bucket to report.
-// It then deletes the test object, even if ctx has ended. One that remains is harmless.
-func (s *Store) TestCreateOnly(ctx context.Context, report func(error)) {
-	tasks, store := s.bucket.Scheduler, s.GuardMutations(s.chooseTestedBucket())
-	key := objectstore.FormatSelfTestKey(fmt.Sprintf("%016x%016x", tasks.Uint64(), tasks.Uint64()))
-	testContext, cancelTest := tasks.WithTimeout(ctx, 2*s.bucket.Timeout)
-	report(selftest.CheckOverwriteRefused(testContext, store, key, tasks.Sleep))
-	cancelTest()
-	deleteContext, cancel := tasks.WithTimeout(context.Background(), s.bucket.Timeout/2)
-	defer cancel()
-	_ = store.Delete(deleteContext, key)
-}

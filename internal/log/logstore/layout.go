@@ -121,11 +121,10 @@ func (s *Store) WaitForLogBuckets(ctx context.Context) error {
 	return s.GetIdentityFailure()
 }
 
-// chooseTestedBucket returns one of the buckets on whose create-only PUTs the order of the log depends.
-func (s *Store) chooseTestedBucket() objectstore.Store {
+// listTestedBuckets returns the buckets on whose create-only PUTs the order of the log depends.
+func (s *Store) listTestedBuckets() []objectstore.Store {
 	if s.mirror == nil {
-		return s.bucket.Store
+		return []objectstore.Store{s.bucket.Store}
 	}
-	stores := append(s.mirror.ListActiveBuckets(), s.bucket.Store)
-	return stores[s.bucket.Scheduler.Uint64()%uint64(len(stores))]
+	return append(s.mirror.ListActiveBuckets(), s.bucket.Store)
 }
