@@ -58,6 +58,7 @@ type tailReader struct {
 	lastPollAt     time.Duration
 	meanEntryBytes int
 	replay         replayWindow
+	turn           replayTurn
 	// heldCount slots have a nonzero heldBytes, and heldBytes is the sum.
 	heldCount, heldBytes int
 }

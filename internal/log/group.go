@@ -53,6 +53,7 @@ type peerState struct {
 	follower followerLink
 	flow     peerFlow
 	distance peerDistance
+	replay   peerReplay
 }
 
 func newPeerState() *peerState {

@@ -222,6 +222,8 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = readTreeMessage(r, kind)
 	case kindLinkMark, kindMarkAcknowledgement, kindQueueReport:
 		decoded = readFlowMessage(r, kind)
+	case kindReplayReport:
+		decoded = replayReport{r.ReadUint(), r.ReadUint(), r.ReadBool()}
 	case kindRelayRequest:
 		decoded = relayRequest{codec.ReadList(r, r.ReadUint), r.ReadBytes()}
 	case kindDistanceQuery, kindDistanceReport:

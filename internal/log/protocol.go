@@ -128,6 +128,7 @@ func (p *protocol) step() effects {
 	p.updateFlowControl()
 	p.updateGroup()
 	p.updateSchedule()
+	p.updateReplayTurn()
 
 	waiting := p.intake.pollDemand(p.computeIntakeLimits(), p.now)
 	requestedEpoch := waiting.requestedEpoch

@@ -40,6 +40,8 @@ func (w *replayWindow) observeResult(result fetchResult) {
 func (p *protocol) isHeldByReplayWindow(s *slot) bool {
 	w := &p.tailReader.replay
 	switch {
+	case s.isOccupied && p.tailReader.turn.isSuspended:
+		return true
 	case s.isOpen || !s.isOccupied:
 		return false
 	case s.fetches.inFlightCount == 0:

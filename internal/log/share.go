@@ -125,6 +125,8 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		p.handleIdentityProof(m)
 	case identityRequest:
 		p.handleIdentityRequest(m)
+	case replayReport:
+		p.handleReplayReport(sender, m)
 	case entryRequest:
 		p.relay.handleEntryRequest(sender, m)
 	case entryResponse:

@@ -1,0 +1,128 @@
+package log
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
+)
+
+const (
+	replayWriterCount, replayWriteRate, replayRecordBytes = 3, 10, 20000
+	replayLogRate                                         = replayWriterCount * replayWriteRate * replayRecordBytes
+)
+
+// replayCluster has members that write, and others that start later and replay the log.
+type replayCluster struct {
+	*testCluster
+	ctx context.Context
+}
+
+func runReplayCluster(t *testing.T, test func(c replayCluster)) {
+	c := newTestCluster(t, 1)
+	c.paddingBytes = replayRecordBytes
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, replayWriterCount)
+		test(replayCluster{c, ctx})
+	})
+}
+
+func (c replayCluster) writeFor(duration time.Duration) {
+	writers := *c.testCluster
+	writers.members = c.members[:replayWriterCount]
+	writers.runLoad(c.ctx, duration, replayWriteRate, 0)
+}
+
+// newLink returns a link that carries copyCount copies of the log from the store.
+func (c replayCluster) newLink(copyCount float64) *simlink.Link {
+	link := simlink.New(c.simulation)
+	link.SetRates(simlink.Rate(copyCount*replayLogRate), simlink.Unlimited)
+	return link
+}
+
+// startReplay starts a member at position that reaches the store through link.
+func (c replayCluster) startReplay(position uint64, link *simlink.Link) *testMember {
+	c.adjustConfig = func(config *Config) { config.Position, config.Tuning.BufferBytes = position, 8<<20 }
+	c.startMembers(c.ctx, 1)
+	member := c.members[len(c.members)-1]
+	member.position, member.store.Link = position, link
+	member.startRead()
+	return member
+}
+
+// requireReplaysEnd keeps writing until members have served their first reads.
+func (c replayCluster) requireReplaysEnd(members []*testMember) {
+	startTime := c.simulation.Now()
+	for slices.ContainsFunc(members, func(member *testMember) bool { return len(member.reads) > 0 }) {
+		require.Less(c.t, c.simulation.Now()-startTime, 3*time.Minute, "simulated time")
+		c.writeFor(time.Second)
+	}
+	c.t.Log("simulated time of the replays:", c.simulation.Now()-startTime)
+	c.sleep(c.ctx, 2*time.Second)
+	requireAllCompleted(c.t, slices.Concat(c.members[:replayWriterCount], members))
+}
+
+func TestReplaysThatShareALinkCatchUp(t *testing.T) {
+	for _, test := range []struct {
+		copyCount float64
+		// The members start spacing positions apart.
+		memberCount, spacing uint64
+	}{{5, 8, 40}, {3, 4, 300}, {2, 8, 0}, {1.5, 4, 20}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			runReplayCluster(t, func(c replayCluster) {
+				for c.members[0].position < 400+(test.memberCount-1)*test.spacing {
+					c.writeFor(time.Second)
+				}
+				link := c.newLink(test.copyCount)
+				for index := range test.memberCount {
+					c.startReplay(index*test.spacing, link)
+				}
+				c.requireReplaysEnd(c.members[replayWriterCount:])
+			})
+		})
+	}
+}
+
+func TestReplayThatCannotEndHoldsUpNoOther(t *testing.T) {
+	for _, slowPosition := range []uint64{0, 700} {
+		t.Run(fmt.Sprint(slowPosition), func(t *testing.T) {
+			t.Parallel()
+			runReplayCluster(t, func(c replayCluster) {
+				for c.members[0].position < 800 {
+					c.writeFor(time.Second)
+				}
+				c.startReplay(slowPosition, c.newLink(0.5))
+				link := c.newLink(3)
+				c.requireReplaysEnd([]*testMember{c.startReplay(350, link), c.startReplay(350, link), c.startReplay(350, link), c.startReplay(350, link)})
+			})
+		})
+	}
+}
+
+// entryDroppingTransport loses every entryResponse.
+type entryDroppingTransport struct{ Transport }
+
+func (t entryDroppingTransport) SendBulk(receiverID uint64, data []byte) {
+	if data[1] != kindEntryResponse {
+		t.Send(receiverID, data)
+	}
+}
+
+func TestReplaysTakeTurnsIfTheyCannotShareEntries(t *testing.T) {
+	t.Parallel()
+	runReplayCluster(t, func(c replayCluster) {
+		c.writeFor(10 * time.Second)
+		link := c.newLink(4)
+		for range 5 {
+			member := c.startReplay(0, link)
+			member.config.Transport = entryDroppingTransport{member.config.Transport}
+		}
+		c.requireReplaysEnd(c.members[replayWriterCount:])
+	})
+}
