@@ -12,8 +12,13 @@ import (
 )
 
 // formatListedKeys returns the keys of checkListAfter, in order. Directory 2 and object 3/02 are absent.
+// A store that lists them in any other order, such as that of a hash, passes once in 10! times.
 func formatListedKeys(prefix string) []string {
-	return []string{prefix + "1/1", prefix + "3/01", prefix + "3/03"}
+	keys := []string{prefix + "1/1", prefix + "3/01"}
+	for number := 3; number <= 10; number++ {
+		keys = append(keys, fmt.Sprintf("%s3/%02d", prefix, number))
+	}
+	return keys
 }
 
 // checkListAfter sends each form of listing on which truncation and the search for the log's tail depend.
@@ -33,8 +38,9 @@ func checkListAfter(ctx context.Context, store objectstore.Store, prefix string)
 		{prefix, prefix + "1/", pageLength, keys},
 		{prefix, prefix + "2/", pageLength, keys[1:]},
 		{prefix + "3/", keys[1], pageLength, keys[2:]},
-		{prefix + "3/0", prefix + "3/02", 1, keys[2:]},
-		{prefix + "3/0", keys[2], 1, nil},
+		{prefix + "3/0", prefix + "3/02", 1, keys[2:3]},
+		{prefix + "3/0", prefix + "3/09", 1, nil},
+		{prefix, "", len(keys) - 1, keys[:len(keys)-1]},
 	} {
 		group.Go(func() error { return listing.checkStore(ctx, store) })
 	}

@@ -2,6 +2,7 @@
 package selftest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -19,6 +20,11 @@ import (
 const (
 	racedKeyCount = 3
 	racerCount    = 4
+	// readerCount concurrent reads follow a PUT, because only some of a store's servers or caches may lack the object.
+	readerCount = 8
+	// A flaw that shows in one of 10 PUTs passes the creationRoundCount rounds of RunRepeatedly in under 1% of the tests.
+	creationRoundCount, creationConcurrency = 24, 8
+	objectBytes, rangeBytes                 = 256, 32
 	// keyWriteInterval outlasts R2's limit of one write a second for each key, which precedes its check of the condition.
 	keyWriteInterval = 1200 * time.Millisecond
 )
@@ -29,12 +35,15 @@ var ErrCreateOnlyViolated = errors.New("object store does not enforce create-onl
 // ErrStaleRead reports a store on which reads would miss writes and the collector would miss pins.
 var ErrStaleRead = errors.New("object store does not show a new object at once; use a strongly consistent store, with no cache in front of it")
 
+// ErrWrongContent reports a store from which no checkpoint could be verified or restored.
+var ErrWrongContent = errors.New("object store returns other bytes than were written; use a store that supports ranged GETs and transforms no object")
+
 // ErrWrongListing reports a store on which members would misjudge what is pinned or truncated.
 var ErrWrongListing = errors.New("object store does not list exactly the keys after start-after; use a store that does")
 
 // Run checks that the store lets exactly one of several concurrent
-// Create calls win and refuses a later one, that Get, GetPrefix and List see a new object,
-// and that ListAfter starts where it should. It takes four round trips, retries transient errors and deletes its objects.
+// Create calls win and refuses a later one, that Get, GetPrefix, GetRange and List see a new object,
+// and that ListAfter starts where it should and keeps the order. It takes four round trips, retries transient errors and deletes its objects.
 func Run(ctx context.Context, store objectstore.Store) error {
 	return RunAndReport(ctx, store, func(error) {})
 }
@@ -43,8 +52,8 @@ func Run(ctx context.Context, store objectstore.Store) error {
 func RunAndReport(ctx context.Context, store objectstore.Store, report func(error)) error {
 	var keys []string
 	var group errgroup.Group
-	getPrefix := func(ctx context.Context, key string) ([]byte, error) { return store.GetPrefix(ctx, key, 1) }
-	for _, method := range []readMethod{{"GET", store.Get}, {"ranged GET", getPrefix}} {
+	getPrefix := func(ctx context.Context, key string) ([]byte, error) { return store.GetPrefix(ctx, key, rangeBytes) }
+	for _, method := range []readMethod{{"GET", store.Get, objectBytes}, {"ranged GET", getPrefix, rangeBytes}} {
 		key := objectstore.FormatSelfTestKey(rand.Text())
 		keys = append(keys, key)
 		group.Go(func() error { return checkReadAfterWrite(ctx, store, method, key) })
@@ -73,9 +82,23 @@ func RunAtStart(ctx context.Context, store objectstore.Store) error {
 	return group.Wait()
 }
 
-// RunOnBackend is Run, except that it names an unsupported type of bucket instead of the request that such a bucket rejects.
+// RunRepeatedly is Run with enough samples to decide whether the store may take a cluster.
+func RunRepeatedly(ctx context.Context, store objectstore.Store) error {
+	// A store that fails or does not answer gets only the requests of one round.
+	if err := Run(ctx, store); err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(creationConcurrency)
+	for round := 1; round < creationRoundCount && groupContext.Err() == nil; round++ {
+		group.Go(func() error { return Run(ctx, store) })
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// RunOnBackend is RunRepeatedly, except that it names an unsupported type of bucket instead of the request that such a bucket rejects.
 func RunOnBackend(ctx context.Context, store objectstore.Backend) error {
-	err := Run(ctx, store)
+	err := RunRepeatedly(ctx, store)
 	if errors.Is(err, objectstore.ErrRejected) {
 		ctx, cancel := context.WithTimeout(ctx, retry.BoundedAttemptTimeout)
 		defer cancel()
@@ -101,34 +124,54 @@ func deleteKeys(ctx context.Context, store objectstore.Store, keys ...string) er
 type readMethod struct {
 	name string
 	get  func(ctx context.Context, key string) ([]byte, error)
+	// byteCount is how much of an object of objectBytes get returns.
+	byteCount int
 }
 
-func (m readMethod) probeKey(ctx context.Context, key string) error {
-	return retry.DoBounded(ctx, func(ctx context.Context) error {
-		_, err := m.get(ctx, key)
+func (m readMethod) probeKey(ctx context.Context, key string) (body []byte, err error) {
+	err = retry.DoBounded(ctx, func(ctx context.Context) error {
+		body, err = m.get(ctx, key)
 		return err
 	})
+	return body, err
+}
+
+// checkContent reads key, which has just been written.
+func (m readMethod) checkContent(ctx context.Context, key string, expected []byte) error {
+	switch body, err := m.probeKey(ctx, key); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return fmt.Errorf("%w: a %s missed %s", ErrStaleRead, m.name, key)
+	case err == nil && !bytes.Equal(body, expected):
+		return fmt.Errorf("%w: a %s of %s returned %d bytes that differ from the %d expected", ErrWrongContent, m.name, key, len(body), len(expected))
+	default:
+		return err
+	}
 }
 
 // checkReadAfterWrite reads key while it is vacant first, as a probe of the
 // log's tail does, so that a cache has a 404 to repeat.
 func checkReadAfterWrite(ctx context.Context, store objectstore.Store, method readMethod, key string) error {
-	switch err := method.probeKey(ctx, key); {
+	switch _, err := method.probeKey(ctx, key); {
 	case err == nil:
 		return fmt.Errorf("a %s of %s, which was never written, returned an object", method.name, key)
 	case !errors.Is(err, objectstore.ErrNotFound):
 		return err
 	}
-	if err := retry.DoBounded(ctx, func(ctx context.Context) error { return store.Put(ctx, key, []byte(key)) }); err != nil {
+	body := generateBody(objectBytes)
+	if err := retry.DoBounded(ctx, func(ctx context.Context) error { return store.Put(ctx, key, body) }); err != nil {
 		return err
 	}
 	var readers errgroup.Group
+	for range readerCount {
+		readers.Go(func() error { return method.checkContent(ctx, key, body[:method.byteCount]) })
+	}
 	readers.Go(func() error {
-		err := method.probeKey(ctx, key)
-		if errors.Is(err, objectstore.ErrNotFound) {
-			return fmt.Errorf("%w: a %s missed %s", ErrStaleRead, method.name, key)
+		const offset = 3 * rangeBytes
+		getRange := func(ctx context.Context, key string) ([]byte, error) {
+			buffer := make([]byte, rangeBytes)
+			return buffer, store.GetRange(ctx, key, offset, buffer)
 		}
-		return err
+		return readMethod{name: "GET at an offset", get: getRange}.checkContent(ctx, key, body[offset:offset+rangeBytes])
 	})
 	readers.Go(func() error {
 		var objects []objectstore.ObjectInfo
