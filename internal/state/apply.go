@@ -302,7 +302,13 @@ func (a *applier) applyCommand(c *command.Command, batchExpiresAt int64) (proto.
 	a.requestID = c.RequestID
 	a.resetPlannedAccounts()
 	a.isRepeat, a.query.keepsLeases = false, a.rules.keepsLeasesInKeysOnly
-	err := a.validateCommand(c)
+	var err, unsupportedErr error
+	if c.Settings != nil {
+		unsupportedErr = c.Settings.CheckSupported()
+	}
+	if unsupportedErr == nil {
+		err = a.validateCommand(c) // The proposer of a later version has validated the fields that this build lacks.
+	}
 	if err == nil && batchExpiresAt-c.DelayMillis < a.logTime {
 		err = rpctypes.ErrGRPCTimeout
 	}
@@ -313,10 +319,18 @@ func (a *applier) applyCommand(c *command.Command, batchExpiresAt int64) (proto.
 		a.hashError(err)
 		return nil, err
 	}
+	// Only a refusal that every build gives lets this one go on. The record of a request ID covers all fields.
+	if unsupportedErr != nil && (c.RequestID != "" || !a.haveSettingsChanged(c)) {
+		return nil, unsupportedErr
+	}
 	if kind := c.Kind(); c.RequestID != "" && kind.IsFromClient() && kind != command.KindLeaseRenew {
 		return a.executeOnce(c)
 	}
 	return a.execute(c)
+}
+
+func (a *applier) haveSettingsChanged(c *command.Command) bool {
+	return c.ExpectedSettings != (command.Settings{}) && c.ExpectedSettings != a.settings
 }
 
 // execute runs an authorized command. If the response budget is exceeded, the
@@ -370,7 +384,7 @@ func (a *applier) dispatch(c *command.Command) (proto.Message, error) {
 	case command.KindLeaseTick:
 		a.advanceLeaseClock(c.LeaseTick)
 	case command.KindSettings:
-		if c.ExpectedSettings != (command.Settings{}) && c.ExpectedSettings != a.settings {
+		if a.haveSettingsChanged(c) {
 			return nil, ErrSettingsChanged
 		}
 		if err := a.checkPendingCorrection(c); err != nil {

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/testing/protocmp"
 
+	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
@@ -59,8 +60,11 @@ func TestDecodeRefusesUnknownVersions(t *testing.T) {
 	_, err := command.Decode(encoded)
 	require.ErrorContains(t, err, "unknown format version 65")
 
-	_, err = command.Decode(command.Encode(command.Command{Settings: &command.Settings{FeatureVersion: command.FeatureVersion + 1}}))
-	require.ErrorContains(t, err, "feature version")
+	var stored codec.Writer
+	(&command.Settings{FeatureVersion: command.FeatureVersion + 1}).Encode(&stored)
+	reader := codec.NewReader(stored)
+	command.DecodeSettings(reader)
+	require.ErrorContains(t, reader.Finish(), "feature version")
 }
 
 func newNestedTxn(depth int) *pb.TxnRequest {

@@ -202,7 +202,7 @@ func Decode(data []byte) (Command, error) {
 	case KindLeaseTick:
 		c.LeaseTick = &LeaseTick{Sequence: r.ReadUint(), ElapsedMillis: uint32(r.ReadUint())}
 	case KindSettings:
-		c.Settings, c.ExpectedSettings = new(DecodeSettings(r)), DecodeSettings(r)
+		c.Settings, c.ExpectedSettings = new(decodeProposedSettings(r)), DecodeSettings(r)
 	case KindCheckpoint:
 		operation, err := catalog.DecodeOperation(r.ReadBytes())
 		if err != nil {
@@ -264,15 +264,33 @@ func (s *Settings) Encode(w *codec.Writer) {
 	if s.FeatureVersion >= FeatureOperator {
 		w.WriteString(s.OperatorRole)
 	}
+	if s.FeatureVersion > FeatureOperator {
+		// The fields of all later versions go into this one string, which a build without them can skip.
+		w.WriteString("")
+	}
 }
 
 // DecodeSettings reads what Settings.Encode wrote. It fails on a feature version
 // that this build lacks, so that the member stops before it can diverge.
 func DecodeSettings(r *codec.Reader) Settings {
-	settings := Settings{FeatureVersion: r.ReadUint()}
-	if settings.FeatureVersion > FeatureVersion {
-		r.Fail(fmt.Errorf("the cluster uses feature version %d, this build supports up to %d", settings.FeatureVersion, FeatureVersion))
+	settings := decodeProposedSettings(r)
+	if err := settings.CheckSupported(); err != nil {
+		r.Fail(err)
 	}
+	return settings
+}
+
+// CheckSupported returns an error if this build lacks the feature version.
+func (s *Settings) CheckSupported() error {
+	if s.FeatureVersion > FeatureVersion {
+		return fmt.Errorf("the cluster uses feature version %d, this build supports up to %d (upgrade tailrace)", s.FeatureVersion, FeatureVersion)
+	}
+	return nil
+}
+
+// decodeProposedSettings accepts any feature version, because a raise in the log may expire or be refused.
+func decodeProposedSettings(r *codec.Reader) Settings {
+	settings := Settings{FeatureVersion: r.ReadUint()}
 	settings.AutoCompaction = r.ReadBool()
 	settings.HistoryRetention = time.Duration(r.ReadInt())
 	settings.HistoryBytes = r.ReadInt()
@@ -290,6 +308,9 @@ func DecodeSettings(r *codec.Reader) Settings {
 	}
 	if settings.FeatureVersion >= FeatureOperator {
 		settings.OperatorRole = r.ReadString()
+	}
+	if settings.FeatureVersion > FeatureOperator {
+		r.ReadString()
 	}
 	return settings
 }
