@@ -2,6 +2,7 @@ package log
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -35,5 +36,31 @@ func TestRequestRateFollowsStoreThatQueues(t *testing.T) {
 	requireAllCompleted(t, c.members)
 	for _, member := range c.members {
 		require.Less(t, computePercentile(member.writeLatencies, 99), 3000.0, "write p99 in ms")
+	}
+}
+
+// The first second of requests fills the queue for longer than integrity.TailTimeout, and the polls that follow would keep it full.
+func TestWritesCommitOnAStoreOfVerySmallCapacity(t *testing.T) {
+	for _, test := range []struct{ memberCount, requestsPerSecond int }{{3, 50}, {7, 100}} {
+		for seed := range uint64(2) {
+			t.Run(fmt.Sprint(test, seed), func(t *testing.T) {
+				t.Parallel()
+				c := newTestCluster(t, seed)
+				c.run(func(ctx context.Context) {
+					c.startMembers(ctx, test.memberCount)
+					c.runLoad(ctx, 2*time.Second, 20, 20)
+					c.limitStoreCapacity(test.requestsPerSecond)
+					c.runLoad(ctx, 40*time.Second, 20, 20)
+					for _, member := range c.members {
+						clear(member.writeStartedAt) // A write that has waited for RetryPeriod is dropped.
+					}
+					c.resetMeasurements()
+					c.runLoad(ctx, 40*time.Second, 20, 20)
+					c.sleep(ctx, 5*time.Second)
+				})
+				requireAllCompleted(t, c.members)
+				require.Less(t, findSlowestCall(c.members), 5*time.Second, "simulated time")
+			})
+		}
 	}
 }

@@ -13,6 +13,9 @@ import (
 
 // Open is New for any layout of the log. bucket is the cluster's own prefix. A separate log sends requests in the background until ctx ends.
 func Open(ctx context.Context, bucket retry.Store, identity cluster.Identity, options mirror.Options) *Store {
+	if !identity.Log.IsSeparate() {
+		bucket.Store = &readLimiter{Store: bucket.Store, scheduler: bucket.Scheduler}
+	}
 	s := newStore(bucket, identity)
 	if identity.Log.IsSeparate() {
 		main := s.getGuardedBucket(bucket.Timeout)
