@@ -1,10 +1,12 @@
 # 1.54 A store that queues beyond its capacity
 
-**Open for very small capacities.** Azurite and fake-gcs-server answer late instead of with status 503. The pace of requests followed only refusals and queued bytes, so the store's queue grew until every request timed out.
+Status: fixed. Azurite and fake-gcs-server answer late instead of with status 503. The pace of requests followed only refusals and queued bytes, so the store's queue grew until every request timed out.
 A simulated store of 150 requests a second reproduces it: three members committed no write.
 
 The request budget is now divided by `1 + (latency - 150 ms) / 40 ms`, where the latency is the least of the last eight requests. That store then has a write p50 / p99 of about 0.7 / 1.4 s (`TestRequestRateFollowsStoreThatQueues`).
 `TestFaultsOnRealStores` uses the default budget again.
 
-With 50 requests a second for three members, or 100 for seven, the first second still queues 8 s of requests. The tail check then expires, and the cycle repeats. A hard bound on the requests in flight would have to cover polls, scans and identity checks.
-Slowing the repeated GETs too made a store with a steady 2.5 s fail its calls.
+With 50 requests a second for three members, or 100 for seven, the first second still queued 8 s of requests. The tail check then expired, and the cycle repeated, which an independent model's check of 0.4 confirmed on real processes.
+Slowing the repeated GETs too made a store with a steady 2.5 s fail its calls. An [adaptive limit on the GETs in flight](../store-request-limit.md) now ends the cycle. Calls still fail once, until the queue of the first seconds has drained.
+
+**Tests.** `TestWritesCommitOnAStoreOfVerySmallCapacity` in `internal/log`, and `readlimit_test.go` in `log/logstore`. Case `remaining/store-that-queues`.

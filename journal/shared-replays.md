@@ -1,0 +1,32 @@
+# Replays that share a link
+
+## Problem
+
+Each member that was behind downloaded every entry itself. Eight on a link of five times the log's rate each got less than that rate, so none caught up ([10.41](bugs/10.41-replays-share-a-link.md)).
+Members do not know which of them share a link.
+
+## Options
+
+The times are simulated, for one seed, with a link of *k* copies of the log.
+
+| Option | Result | Verdict |
+|---|---|---|
+| Unchanged | No configuration below ended in 180 s | |
+| Turns, the smallest lag first | Each turn lets the other lags grow by *k* / (*k* - 1). By arithmetic, four members with lags of 16-52 s need 114 s at *k* = 3. | Only as the fallback |
+| The same, and members within 256 entries take the downloaded ones from the peer | Eight members at *k* = 5 ended in 16-36 s. At *k* = 1.5, 2 and 3 not all ended in 180 s, with entries so small that request headers took much of the link. | No |
+| **The largest lag first, and the others join as it reaches them** | One pass serves all. With larger entries: 8-28 s for eight members at *k* = 5, 59 s for those four at *k* = 3, 25 s for eight at *k* = 2, and 45 s for four at *k* = 1.5. | **Chosen** |
+| A replay from a peer's disk | Members keep state, not the log | No |
+
+Eight real members at *k* = 5 served after 9 s. Before, none did after 90 s.
+
+## Rules
+
+- A replay is *slow* if it advances less than 1.5 times as fast as the log for 2 s, and apply was not what held it back. Only then does a member send reports, once a second. Other replays, and members of 0.4, take no part.
+- A slow replay yields to one that is further behind, unless that one loses ground while it gains.
+- A member that cannot keep up with a peer's entries goes last from then on, and such members take turns. Otherwise two would alternate for ever.
+- A suspension ends when no peer replays, or in a trial after 2-4 s for each slow replay. That time doubles with each failed trial, up to 1-2 minutes. A member whose trial is fast enough simply goes on.
+
+## Cost
+
+A member that was slow for another reason, such as a busy store, can wait for a trial although its link is its own. With one member whose own link carries half of the log, four others at *k* = 3 ended in 23-43 s.
+Without peer links nothing changes: each replay still needs its own copy.
