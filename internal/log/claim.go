@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
@@ -205,6 +206,8 @@ func (p *protocol) handleClaimResult(result claimResult) {
 		p.observeOversizedClaim(result.entry.Batches)
 	case !isAnswer:
 		p.counters.UnknownOutcomeCount++
+	case errors.Is(result.err, mirror.ErrCopiesDiffer):
+		p.checker.RequestSelfTest() // The head may have accepted two claims.
 	case errors.Is(result.err, objectstore.ErrExists) && !p.isSeparate:
 		// In a separate log, the refusal says nothing of the other buckets.
 		p.checker.PostponeSelfTest(p.tree.countGroupMembers())

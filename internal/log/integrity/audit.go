@@ -69,7 +69,8 @@ func (c *Checker) RequestAudit(position uint64) {
 	}
 }
 
-func (c *Checker) requestSelfTest() { c.selfTester.dueAt = c.config.Now() }
+// RequestSelfTest makes the next self-test due now.
+func (c *Checker) RequestSelfTest() { c.selfTester.dueAt = c.config.Now() }
 
 // HandleCheckRequest has the store compared with what this member knows of position.
 // isConflict means that the sender has seen two winners, rather than a missing entry.
@@ -78,7 +79,7 @@ func (c *Checker) HandleCheckRequest(position uint64, isConflict bool) {
 		c.RequestAudit(position)
 	}
 	if isConflict {
-		c.requestSelfTest()
+		c.RequestSelfTest()
 	}
 }
 
@@ -141,7 +142,7 @@ func (c *Checker) HandleSelfTestResult(hasPassed bool) (isAbandoned bool) {
 	c.assert(t.isInFlight, "a self-test result answers the self-test in flight")
 	isAbandoned = !hasPassed && t.isRetry
 	if t.isInFlight, t.isRetry = false, !hasPassed && !t.isRetry; t.isRetry {
-		c.requestSelfTest()
+		c.RequestSelfTest()
 	}
 	return isAbandoned
 }

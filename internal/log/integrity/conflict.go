@@ -57,7 +57,7 @@ func (c *Checker) CompareResponse(position uint64, checksum uint32, action strin
 		// Truncation may have made the position writable again. The audit tells whether it has,
 		// but sees nothing wrong if the known entry is the one that overwrote the other.
 		c.RequestAudit(position)
-		c.requestSelfTest()
+		c.RequestSelfTest()
 	default:
 		c.stopOnConflict(position, fmt.Sprintf("has two winners: it held an entry with checksum %08x, and the store %s with checksum %08x", known, action, checksum))
 	}
@@ -78,7 +78,7 @@ func (c *Checker) SuspectConflict(position uint64) {
 		c.config.RequestPeerCheck(position, true)
 	}
 	c.RequestAudit(position)
-	c.requestSelfTest()
+	c.RequestSelfTest()
 }
 
 // isSuspended also ends a suspension whose checks have finished or timed out.

@@ -129,5 +129,5 @@ func (s *Store) listTestedBuckets() []objectstore.Store {
 	if s.mirror == nil {
 		return []objectstore.Store{s.bucket.Store}
 	}
-	return append(s.mirror.ListActiveBuckets(), s.bucket.Store)
+	return append(s.mirror.ListChainBuckets(), s.bucket.Store)
 }
