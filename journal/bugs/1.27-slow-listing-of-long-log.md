@@ -35,6 +35,9 @@ On versitygw, all seven members then answered a put 3.3 s after the pause instea
 An independent tester (a model) of the fix grew a real log to position 251,750 on a store with fast listings. If members with low IDs stayed cut off, slow or without listings after an outage, every healthy member served nothing for 4-23 s, against 0.4-0.7 s before.
 It was undone, because it made every old cluster depend on its worst member, for the sake of two stores that have a workaround.
 
+A running member could instead GET every position that the log can have reached since it last saw the tail. That was not built: after an outage of 4 s it takes about 1,800 GETs for each member,
+far above the budget for GETs, and the bound holds only if all members have the same `--put-budget`.
+
 ## Cost
 
 If both listings of a long log are lost while GETs succeed, the survey takes 30 s.

@@ -15,3 +15,8 @@ No answer was wrong, no lease was lost, and all hashes were equal. Twice the use
 
 **Observed.** In the first run no member claimed for 10 s after the stall, while the store answered about 4,000 GETs a second. Each member's survey reads every member's record, which is 10,000 GETs.
 In all three runs followers then changed parents 25-50 times a second, and members downloaded 20-85 MB/s from the store, against 2-18 MB/s before. Which of these keeps the overload going was not traced.
+
+**Not reproduced in simulation.** A hundred simulated logs with the same links and load were normal 7 s after the stall. With each process paused for three quarters of the time, in pauses of up to 150 ms, the median write latency was back at its earlier 1-1.4 s after 7 s.
+Followers changed parents at most 91 and 74 times a second, and not for long. That simulation has no member records, and no work there slows other work, so it shows only that the trees alone recover. No change was made without a way to measure it.
+
+**Test.** `TestSurveysAfterAStallReadFewMemberRecords` is expected to fail: 12 members read 276 records after a stall. It shows one suspected cause, not the slow recovery.
