@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"strings"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log"
@@ -54,7 +53,7 @@ func newBudgetChecker() *budgetChecker {
 }
 
 func (c *budgetChecker) observeRequest(p *process, operation simstore.Operation, key string) {
-	if !strings.HasPrefix(key, logformat.KeyPrefix) || p.generation == nil {
+	if _, isEntry := logformat.ParseKey(key); !isEntry || p.generation == nil {
 		return
 	}
 	w := p.simulatedCluster

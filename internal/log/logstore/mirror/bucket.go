@@ -58,6 +58,9 @@ type bucket struct {
 	marker         markerChecks
 	checks, writes unansweredRequests
 	tests          bucketTests
+	// failedReadCount reads have failed up to lastFailedReadAt, at most failedReadMemory apart.
+	failedReadCount  int
+	lastFailedReadAt time.Duration
 	// failedAt is when the monitor last found the bucket failed, or did not watch it.
 	failedAt time.Duration
 }
@@ -197,9 +200,7 @@ func (l link) sendUnlessLost(ctx context.Context, send request) error {
 		return l.newLossError()
 	}
 	err := l.sendRequest(ctx, nil, send)
-	if errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrRejected) {
-		l.requestTests(0, false)
-	}
+	l.observeRead(err)
 	return err
 }
 

@@ -25,6 +25,8 @@ const (
 	probeBytesPerSecond = 1 << 20
 	// testLifetime ends the tests after the last failed request, because the log may never send such a request again.
 	testLifetime = time.Minute
+	// failedReadMemory exceeds the longest delay between two attempts of a read.
+	failedReadMemory = 3 * time.Second
 )
 
 // condition orders buckets from the best to the worst.
@@ -39,9 +41,11 @@ const (
 
 // The steps of a test.
 const (
-	stepGet = iota
+	stepGetVacant = iota
 	stepList
 	stepPut
+	// stepGetProbe follows a successful stepPut.
+	stepGetProbe
 	stepCount
 )
 
@@ -66,7 +70,7 @@ func (t *bucketTests) getCondition(now time.Duration) condition {
 	hasFailed := func(step int) bool { return t.failures[step].isOverdue(now, minFailureTimeout, minFailureCount) }
 	switch {
 	case !t.isActive(now):
-	case hasFailed(stepGet) || hasFailed(stepList):
+	case hasFailed(stepGetVacant) || hasFailed(stepList) || hasFailed(stepGetProbe):
 		return conditionFailed
 	case hasFailed(stepPut):
 		return conditionLimited
@@ -128,6 +132,25 @@ func (b *bucket) observeWrite(byteCount int, err error) {
 	}
 }
 
+// observeRead takes the result of a GET or LIST of entries. Each store fails some, so only a run of failures starts tests.
+func (b *bucket) observeRead(err error) {
+	if !isFailure(err) {
+		return
+	}
+	s := b.store
+	s.mutex.Lock()
+	now := s.tasks.Now()
+	if now-b.lastFailedReadAt > failedReadMemory {
+		b.failedReadCount = 0
+	}
+	b.failedReadCount, b.lastFailedReadAt = b.failedReadCount+1, now
+	isDue := b.failedReadCount%minFailureCount == 0
+	s.mutex.Unlock()
+	if isDue {
+		b.requestTests(0, false)
+	}
+}
+
 // isFailure excludes the errors that a working bucket gives to a race or to too many requests.
 func isFailure(err error) bool {
 	return !isAnswer(err) && !errors.Is(err, context.Canceled) && !errors.Is(err, objectstore.ErrConflict) && !errors.Is(err, objectstore.ErrThrottled)
@@ -166,14 +189,22 @@ func (b *bucket) startTestIfDue(completed scheduler.Signal) {
 func (b *bucket) runTest(ctx context.Context, byteCount int, sentAt time.Duration) {
 	s, t := b.store, &b.tests
 	var errs [stepCount]error
-	_ = scheduler.ForEach(ctx, s.tasks, stepCount, stepCount, func(ctx context.Context, step int) error { // errs has the results.
-		errs[step] = b.sendTestStep(ctx, step, byteCount)
+	observeStep := func(step int, err error) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if failures := &t.failures[step]; isAnswer(errs[step]) {
-			failures.count = 0
-		} else if isFailure(errs[step]) {
-			failures.addRequest(sentAt)
+		if errs[step] = err; isAnswer(err) {
+			t.failures[step].count = 0
+		} else if isFailure(err) {
+			t.failures[step].addRequest(sentAt)
+		}
+	}
+	_ = scheduler.ForEach(ctx, s.tasks, stepPut+1, stepPut+1, func(ctx context.Context, step int) error { // errs has the results.
+		if step != stepPut {
+			observeStep(step, b.sendTestRead(ctx, step))
+		} else if s.config.Role != RoleReader {
+			writeErr, readErr := b.probeWrites(ctx, byteCount, true)
+			observeStep(stepPut, writeErr)
+			observeStep(stepGetProbe, readErr)
 		}
 		return nil
 	})
@@ -195,14 +226,9 @@ func (b *bucket) runTest(ctx context.Context, byteCount int, sentAt time.Duratio
 	}
 }
 
-func (b *bucket) sendTestStep(ctx context.Context, step, byteCount int) error {
-	if step == stepPut && b.store.config.Role == RoleReader {
-		return nil
-	} else if step == stepPut {
-		return b.probeWrites(ctx, byteCount)
-	}
+func (b *bucket) sendTestRead(ctx context.Context, step int) error {
 	return b.sendRequest(ctx, nil, func(ctx context.Context, store objectstore.Store) (err error) {
-		if step == stepGet {
+		if step == stepGetVacant {
 			// Position 0 is vacant. Without the permission to list, S3 answers 403 instead of 404.
 			_, err = store.GetPrefix(ctx, logformat.FormatKey(0), 1)
 		} else {
@@ -214,20 +240,24 @@ func (b *bucket) sendTestStep(ctx context.Context, step, byteCount int) error {
 
 func isProbeKey(key string) bool { return strings.HasPrefix(key, probeKeyPrefix) }
 
-// probeWrites shows whether the bucket takes writes of byteCount bytes. Claims alone would not: a bucket that refuses them soon gets none.
-// It follows a check that has found a marker of this cluster.
-func (b *bucket) probeWrites(ctx context.Context, byteCount int) error {
-	key := fmt.Sprint(probeKeyPrefix, b.store.processID)
+// probeWrites shows whether the bucket takes create-only PUTs of byteCount bytes, and if readsBack, returns their objects.
+// Claims alone would not: a bucket that refuses them soon gets none. It follows a check that has found a marker of this cluster.
+func (b *bucket) probeWrites(ctx context.Context, byteCount int, readsBack bool) (writeErr, readErr error) {
+	key := fmt.Sprint(probeKeyPrefix, b.store.tasks.Uint64())
 	// A full bucket may accept an empty body.
 	body := make([]byte, max(byteCount, logformat.MaxEntryHeaderBytes))
-	err := b.sendRequest(ctx, &b.writes, func(ctx context.Context, store objectstore.Store) error { return store.Put(ctx, key, body) })
-	if err == nil {
-		b.store.startRequest(func(ctx context.Context) {
-			// An object that remains is harmless.
-			_ = b.sendRequest(ctx, nil, func(ctx context.Context, store objectstore.Store) error { return store.Delete(ctx, key) })
+	writeErr = b.sendRequest(ctx, &b.writes, func(ctx context.Context, store objectstore.Store) error { return store.Create(ctx, key, body) })
+	if writeErr == nil && readsBack {
+		readErr = b.sendRequest(ctx, nil, func(ctx context.Context, store objectstore.Store) error {
+			_, err := store.GetPrefix(ctx, key, 1)
+			return err
 		})
 	}
-	return err
+	// The outcome of a failed PUT is unknown. An object that remains is harmless.
+	b.store.startRequest(func(ctx context.Context) {
+		_ = b.sendRequest(ctx, nil, func(ctx context.Context, store objectstore.Store) error { return store.Delete(ctx, key) })
+	})
+	return writeErr, readErr
 }
 
 // testCondition returns once a test with a body of byteCount bytes has passed, the tests are conclusive, or a failure would have shown.

@@ -44,6 +44,15 @@ func denyWritesBelow(prefix string) simstore.Policy {
 	}
 }
 
+func failEntryRequests(failed simstore.Operation) simstore.Policy {
+	return func(operation simstore.Operation, key string, _ int) error {
+		if operation == failed && strings.HasPrefix(key, logformat.KeyPrefix) {
+			return objectstore.ErrInternal
+		}
+		return nil
+	}
+}
+
 // writeAndRead claims a position and probes the next one until both have answers, for at most timeout.
 func (f *fixture) writeAndRead(p *process, body []byte, timeout time.Duration) error {
 	ctx, cancel := f.WithTimeout(f.ctx, timeout)
@@ -63,11 +72,13 @@ func (f *fixture) writeAndRead(p *process, body []byte, timeout time.Duration) e
 
 func TestBucketThatRefusesSomeRequestsFailsOver(t *testing.T) {
 	for name, newPolicy := range map[string]func(*simstore.Bucket) simstore.Policy{
-		"full":                func(*simstore.Bucket) simstore.Policy { return limitBodies(objectstore.ErrFull) },
-		"body limit":          func(*simstore.Bucket) simstore.Policy { return limitBodies(objectstore.ErrTooLarge) },
-		"reset of large PUTs": func(*simstore.Bucket) simstore.Policy { return limitBodies(simstore.ErrConnectionReset) },
-		"denied entries":      func(*simstore.Bucket) simstore.Policy { return denyWritesBelow(logformat.KeyPrefix) },
-		"denied listing":      denyListing,
+		"full":                    func(*simstore.Bucket) simstore.Policy { return limitBodies(objectstore.ErrFull) },
+		"body limit":              func(*simstore.Bucket) simstore.Policy { return limitBodies(objectstore.ErrTooLarge) },
+		"reset of large PUTs":     func(*simstore.Bucket) simstore.Policy { return limitBodies(simstore.ErrConnectionReset) },
+		"denied entries":          func(*simstore.Bucket) simstore.Policy { return denyWritesBelow(logformat.KeyPrefix) },
+		"failed create-only PUTs": func(*simstore.Bucket) simstore.Policy { return failEntryRequests(simstore.OperationCreate) },
+		"failed GETs":             func(*simstore.Bucket) simstore.Policy { return failEntryRequests(simstore.OperationGet) },
+		"denied listing":          denyListing,
 	} {
 		for refusingURL, otherURL := range map[string]string{headURL: tailURL, tailURL: headURL} {
 			t.Run(name+" "+refusingURL, func(t *testing.T) {
@@ -84,6 +95,27 @@ func TestBucketThatRefusesSomeRequestsFailsOver(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestTailThatFailsReadsOfObjectsOrListingsFailsOver(t *testing.T) {
+	for _, failed := range []simstore.Operation{simstore.OperationGet, simstore.OperationList} {
+		runFixture(t, func(f *fixture) {
+			p, tail := f.startMembers(3)[0], f.buckets[tailURL]
+			f.createEntries(p, 1, 1)
+			tail.Policy = func(operation simstore.Operation, key string, bodyBytes int) error {
+				if _, exists := tail.Lookup(key); !exists && operation == simstore.OperationGet {
+					return nil
+				}
+				return failEntryRequests(failed)(operation, key, bodyBytes)
+			}
+			for range 10 {
+				_, _ = p.Get(f.ctx, firstKey)
+				_, _ = p.List(f.ctx, logformat.KeyPrefix, 0)
+				f.sleep(time.Second)
+			}
+			assert.Equal(t, []string{headURL}, p.GetStatus().ActiveURLs, failed)
+		})
 	}
 }
 

@@ -112,7 +112,7 @@ func (s *Store) checkBuckets() {
 		if isDue {
 			s.startRequest(func(ctx context.Context) {
 				if b.readMarker(ctx) == nil && isWriteLate && b.getMarker().id != 0 {
-					_ = b.probeWrites(ctx, 0) // b.writes has the result.
+					_, _ = b.probeWrites(ctx, 0, false) // b.writes has the result.
 				}
 			})
 		}

@@ -92,7 +92,7 @@ type Store struct {
 	main retry.Store
 	// ctx ends background work, and the requests that outlive their calls.
 	ctx context.Context
-	// processID names this process in reports and write probes.
+	// processID names this process in reports.
 	processID uint64
 	// reportSequence numbers the reports of this process.
 	reportSequence atomic.Uint64
