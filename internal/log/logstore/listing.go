@@ -1,14 +1,17 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 const (
@@ -57,7 +60,7 @@ type pageRequests struct {
 	lastErr    error
 }
 
-// listPage returns up to limit objects above afterKey. afterPosition estimates the length of the log.
+// listPage returns up to limit objects above afterKey. afterPosition estimates the length of the log. A command may get retry.ErrUnreadable.
 //
 // MinIO and versitygw read the whole log for each listing, even if its client has left. Retries after
 // short timeouts would only slow each other. So no request is abandoned, and few are sent while the store answers GETs.
@@ -69,7 +72,7 @@ func (s *Store) listPage(ctx context.Context, afterPosition uint64, afterKey str
 	responded := tasks.NewSignal()
 	firstDelay := time.Duration(min(afterPosition, uint64(maxListingRetryDelay/entryListingTime))) * entryListingTime
 	retryAt, retryDelay := tasks.Now()+firstDelay, firstDelay
-	err := s.bucket.Do(ctx, logformat.KeyPrefix, func(attemptContext context.Context) error {
+	sendAttempt := func(attemptContext context.Context) error {
 		pendingCount, isDone, err := requests.takeState()
 		if isDone {
 			return err
@@ -103,8 +106,16 @@ func (s *Store) listPage(ctx context.Context, afterPosition uint64, afterKey str
 				return err
 			}
 		}
+	}
+	var outage error
+	err := s.bucket.Do(ctx, logformat.KeyPrefix, func(attemptContext context.Context) error {
+		err := sendAttempt(attemptContext)
+		if errors.Is(err, retry.ErrUnreadable) {
+			outage, err = fmt.Errorf("%s: %w", logformat.KeyPrefix, err), nil
+		}
+		return err
 	})
-	if err != nil {
+	if err = cmp.Or(err, outage); err != nil {
 		return nil, err
 	}
 	return requests.objects, nil

@@ -20,13 +20,17 @@ const (
 // returns another. The fault may be transient, so it must never count as damage or absence.
 var ErrUnreadable = errors.New("store cannot read the object at present")
 
-// DoRead is Do for a read whose caller has a fallback. It may also return ErrUnreadable.
+// DoRead is Do for a read whose caller has a fallback. It may also return ErrUnreadable, at once if attempt does.
 func (s Store) DoRead(ctx context.Context, key string, attempt func(ctx context.Context) error) error {
 	var unreadable error
 	var previousTruncation objectstore.TruncatedResponseError
 	failureCount := 0
 	err := s.Do(ctx, key, func(attemptCtx context.Context) error {
 		err := attempt(attemptCtx)
+		if errors.Is(err, ErrUnreadable) {
+			unreadable = fmt.Errorf("%s: %w", key, err)
+			return nil
+		}
 		if attemptCtx.Err() != nil && attemptCtx.Value(shortenedAttemptKey{}) != nil {
 			return err
 		}

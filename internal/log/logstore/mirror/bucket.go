@@ -128,12 +128,6 @@ func (b *bucket) getFailureTimeout() time.Duration {
 	return timeout
 }
 
-func (b *bucket) isUnreachableFor(duration time.Duration) bool {
-	b.store.mutex.Lock()
-	defer b.store.mutex.Unlock()
-	return b.checks.isOverdue(b.store.tasks.Now(), duration, minFailureCount)
-}
-
 // link is a bucket as a part of a chain. Its entries count only while the bucket has the marker with this id.
 type link struct {
 	*bucket

@@ -66,16 +66,21 @@ func newBucketTests() bucketTests { return bucketTests{expiresAt: distantPast, s
 
 func (t *bucketTests) isActive(now time.Duration) bool { return now < t.expiresAt }
 
+func (t *bucketTests) hasFailedReadsFor(now, duration time.Duration) bool {
+	return t.isActive(now) && slices.ContainsFunc([]int{stepGetVacant, stepList, stepGetProbe}, func(step int) bool {
+		return t.failures[step].isOverdue(now, duration, minFailureCount)
+	})
+}
+
 func (t *bucketTests) getCondition(now time.Duration) condition {
-	hasFailed := func(step int) bool { return t.failures[step].isOverdue(now, minFailureTimeout, minFailureCount) }
 	switch {
-	case !t.isActive(now):
-	case hasFailed(stepGetVacant) || hasFailed(stepList) || hasFailed(stepGetProbe):
+	case t.hasFailedReadsFor(now, minFailureTimeout):
 		return conditionFailed
-	case hasFailed(stepPut):
+	case t.isActive(now) && t.failures[stepPut].isOverdue(now, minFailureTimeout, minFailureCount):
 		return conditionLimited
+	default:
+		return conditionWorking
 	}
-	return conditionWorking
 }
 
 func (b *bucket) getTests() bucketTests {

@@ -53,7 +53,7 @@ func (s *Store) listObjects(ctx context.Context, prefix, afterKey string, limit 
 			page, err = listPage(c, ctx, afterKey, pageLimit)
 		}
 		var chainOmission error
-		if errors.Is(err, ErrUnavailable) {
+		if errors.Is(err, errUnavailable) {
 			page, chainOmission, err = c.listUnavailable(ctx, afterKey, pageLimit, err)
 		}
 		if err != nil {
@@ -90,7 +90,7 @@ func (s *Store) listObjects(ctx context.Context, prefix, afterKey string, limit 
 	}
 }
 
-// listUnavailable follows cause, an ErrUnavailable. It returns what a command finds in the former mirror,
+// listUnavailable follows cause, an errUnavailable. It returns what a command finds in the former mirror,
 // and as omission the error for the rest of the chain, if the process does without that.
 func (c *chain) listUnavailable(ctx context.Context, afterKey string, limit int, cause error) (page []objectstore.ObjectInfo, omission, err error) {
 	s, mirroredEnd := c.store, c.getMirroredEnd()

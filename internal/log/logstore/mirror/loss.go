@@ -10,17 +10,20 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // outageTimeout is how long a command waits for the unreachable buckets of an earlier chain.
 const outageTimeout = 10 * time.Second
 
 var (
-	// ErrUnavailable reports a closed chain without a working bucket. Its entries are unreadable, which is not absent.
-	ErrUnavailable = fmt.Errorf("%w: the log stores of earlier entries are unavailable", objectstore.ErrInternal)
-	// errOmitted is an ErrUnavailable for entries that the process does without. A member writes and
+	// errUnavailable reports a closed chain without a working bucket. Its entries are unreadable, which is not absent.
+	errUnavailable = errors.New("the log stores of earlier entries")
+	// errUnreachable is the errUnavailable of a command that has waited for outageTimeout. It ends the retries.
+	errUnreachable = fmt.Errorf("%w: %w are unreachable", retry.ErrUnreadable, errUnavailable)
+	// errOmitted is an errUnavailable for entries that the process does without. A member writes and
 	// restores checkpoints above them. A command reports a gap, and needs proof that their buckets were emptied.
-	errOmitted = fmt.Errorf("%w", ErrUnavailable)
+	errOmitted = fmt.Errorf("%w: %w have failed", objectstore.ErrInternal, errUnavailable)
 )
 
 // isLost reports whether no active bucket has the chain's entries.
@@ -28,11 +31,11 @@ func (c *chain) isLost() bool {
 	return !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.isLost() })
 }
 
-// checkAvailable returns ErrUnavailable, nil or the error of ctx. A command first waits out a short outage.
+// checkAvailable returns errUnavailable, nil or the error of ctx. A command first waits out a short outage.
 func (c *chain) checkAvailable(ctx context.Context) error {
 	s := c.store
 	for c.isClosed() && !slices.ContainsFunc(c.listActiveLinks(), link.isReadable) {
-		if s.config.Role == RoleMember || !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.isLost() && !l.isUnreachableFor(outageTimeout) }) {
+		if s.config.Role == RoleMember || !slices.ContainsFunc(c.listActiveLinks(), func(l link) bool { return !l.isLost() && !l.hasLongOutage() }) {
 			return c.newUnavailableError()
 		}
 		c.markUsed()
@@ -43,8 +46,16 @@ func (c *chain) checkAvailable(ctx context.Context) error {
 	return nil
 }
 
+// hasLongOutage reports whether the bucket has answered no check, or has failed the reads of its tests, for outageTimeout.
+func (b *bucket) hasLongOutage() bool {
+	b.store.mutex.Lock()
+	defer b.store.mutex.Unlock()
+	now := b.store.tasks.Now()
+	return b.checks.isOverdue(now, outageTimeout, minFailureCount) || b.tests.hasFailedReadsFor(now, outageTimeout)
+}
+
 func (c *chain) newUnavailableError() error {
-	s, cause := c.store, ErrUnavailable
+	s, cause := c.store, errUnreachable
 	if s.config.Role == RoleMember || s.config.SkipsUnreachable || c.isLost() {
 		cause = errOmitted
 	}
@@ -91,10 +102,14 @@ func (c *chain) readFormerMirror(ctx context.Context, isRequired bool, read requ
 		return false, err
 	}
 	switch {
-	case former.isLost() || !isRequired && !former.isReadable() || s.config.SkipsUnreachable && former.isUnreachableFor(outageTimeout):
+	case former.isLost() || !isRequired && !former.isReadable() || s.config.SkipsUnreachable && former.hasLongOutage():
 		return false, nil
 	case !former.isReadable():
-		return false, fmt.Errorf("%w: %s, which has the copies from position %d", ErrUnavailable, former.url, c.FirstSegment*s.config.Identity.SegmentSize)
+		cause := fmt.Errorf("%w have stopped answering", errUnavailable)
+		if former.hasLongOutage() {
+			cause = errUnreachable
+		}
+		return false, fmt.Errorf("%w: %s, which has the copies from position %d", cause, former.url, c.FirstSegment*s.config.Identity.SegmentSize)
 	}
 	if err = former.sendUnlessLost(ctx, read); errors.Is(err, objectstore.ErrNotFound) {
 		return false, nil
@@ -133,7 +148,7 @@ func (s *Store) IsDispensable(ctx context.Context, position uint64) (bool, error
 func (s *Store) hasEntriesFrom(ctx context.Context, segment uint64) (bool, error) {
 	position := segment * s.config.Identity.SegmentSize
 	// The GET is cheaper, and a faulty listing can be empty.
-	if _, err := s.GetPrefix(ctx, logformat.FormatKey(position), 1); !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, ErrUnavailable) {
+	if _, err := s.GetPrefix(ctx, logformat.FormatKey(position), 1); !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, errUnavailable) {
 		return err == nil, err
 	}
 	objects, err := s.ListAfter(ctx, logformat.KeyPrefix, logformat.FormatKey(position), 1)

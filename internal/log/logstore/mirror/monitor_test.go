@@ -141,7 +141,7 @@ func TestCommandNeverTakesUnreachableEarlierChainForMissing(t *testing.T) {
 			f.sleep(outageTimeout)
 		}
 		_, err := reader.Get(f.ctx, logformat.FormatKey(3))
-		assert.ErrorIs(t, err, ErrUnavailable)
+		assert.ErrorIs(t, err, errUnreachable)
 		assert.Equal(t, listRange(boundary, boundary+7), f.listPositions(reader, boundary-1, 0))
 
 		f.buckets[tailURL].Outage = simstore.OutageNone

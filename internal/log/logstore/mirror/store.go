@@ -176,7 +176,7 @@ func (s *Store) readObject(ctx context.Context, key string, read request) error 
 		return err
 	}
 	err = c.readEntry(ctx, key, read)
-	isUnavailable := errors.Is(err, ErrUnavailable) && s.config.Role != RoleMember
+	isUnavailable := errors.Is(err, errUnavailable) && s.config.Role != RoleMember
 	if (isUnavailable || errors.Is(err, objectstore.ErrNotFound)) && position < c.getMirroredEnd() {
 		if isRead, copyErr := c.readFormerMirror(ctx, isUnavailable, read); isRead || copyErr != nil {
 			return copyErr
