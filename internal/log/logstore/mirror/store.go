@@ -269,12 +269,7 @@ func (s *Store) GetBoundary() uint64 { return s.boundary.Load() }
 // IsMirrored reports whether the last known chain has two buckets, even if one has failed.
 func (s *Store) IsMirrored() bool { return len(s.getLastChain().links) > 1 }
 
-// ListActiveBuckets returns the buckets that take new entries.
-func (s *Store) ListActiveBuckets() []objectstore.Store {
-	return guardLinks(s.getLastChain().listActiveLinks())
-}
-
-// ListChainBuckets is ListActiveBuckets with the other bucket of the last chain, unless that is lost or unreachable.
+// ListChainBuckets returns the buckets of the last chain that are neither lost nor unreachable.
 func (s *Store) ListChainBuckets() []objectstore.Store {
 	return guardLinks(slices.DeleteFunc(slices.Clone(s.getLastChain().links), func(l link) bool { return !l.isReadable() }))
 }
