@@ -26,6 +26,7 @@ func addBucketSourceFlags(flags *pflag.FlagSet) *bucketSourceFlags {
 
 func restoreBucket(ctx context.Context, loader *loader, flags *bucketSourceFlags) error {
 	flags.store.inheritEndpoints(loader.command.Flags(), loader.store.options)
+	flags.store.skipsUnreachable = flags.acceptsGap
 	source, err := flags.store.openSource(ctx)
 	if err != nil {
 		return fmt.Errorf("--from: %w", err)

@@ -41,6 +41,7 @@ func readStatus(ctx context.Context, access operatorFlags) (inspect.Status, erro
 		}
 		slog.Warn("reading the bucket instead of asking the members", "reason", err)
 	}
+	access.store.skipsUnreachable = true // An operator needs the status most during an outage.
 	bucket, err := access.store.openBucket(ctx)
 	if err != nil {
 		return inspect.Status{}, err

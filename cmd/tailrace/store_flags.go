@@ -21,6 +21,8 @@ import (
 type storeFlags struct {
 	url     string
 	options backends.Options
+	// skipsUnreachable is mirror.Options.SkipsUnreachable for openSource.
+	skipsUnreachable bool
 }
 
 func addStoreFlags(command *cobra.Command) *storeFlags {
@@ -77,7 +79,7 @@ func (f *storeFlags) openSource(ctx context.Context) (*replay.Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, err := replay.OpenSource(ctx, store, store, mirror.Options{OpenBucket: f.newLogOpener()}, slog.Default())
+	source, err := replay.OpenSource(ctx, store, store, mirror.Options{OpenBucket: f.newLogOpener(), SkipsUnreachable: f.skipsUnreachable}, slog.Default())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", store.Location(), err)
 	}

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+
+	"github.com/nilvane/tailrace/internal/ops/replay"
 )
 
 var errBucketDamaged = errors.New("the bucket is damaged. Keep every member's data directory. A running member repairs it with new checkpoints, for damaged content only after a member has read it, which a member with an empty directory does at its start; " +
@@ -26,6 +29,15 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// The rest of the bucket is verified even then.
+		outageErr := bucket.CheckEarlierLogStores(command.Context())
+		if flags.skipsUnreachable = errors.Is(outageErr, replay.ErrWindowUnreachable); flags.skipsUnreachable {
+			if bucket, err = flags.openBucket(command.Context()); err != nil {
+				return err
+			}
+		} else if outageErr != nil {
+			return outageErr
+		}
 		directory, err := os.MkdirTemp(*workDirectory, "tailrace-verify-")
 		if err != nil {
 			return fmt.Errorf("--work-dir: %w", err)
@@ -35,10 +47,11 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		verification.IsWhole = verification.IsWhole && outageErr == nil
 		if err := output.write(command.OutOrStdout(), verification, verification.WriteText); err != nil || verification.IsWhole {
 			return err
 		}
-		return errBucketDamaged
+		return cmp.Or(outageErr, bucket.LogLoss, errBucketDamaged)
 	}
 	return command
 }

@@ -65,7 +65,7 @@ func TestReplacementAndRotationKeepEachOthersChange(t *testing.T) {
 
 	for range 2 {
 		require.NoError(t, cluster.ReplaceLogStores(t.Context(), stores[0], testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t), []cluster.Chain{expected.InitialChain}, stores[2:], cluster.RequireCondition))
-		require.NoError(t, cluster.ReplacePeerCA(t.Context(), stores[0], identity.ClusterID, cluster.RequireCondition))
+		require.NoError(t, cluster.ReplacePeerCA(t.Context(), stores[0], identity.GetIncarnation(), cluster.RequireCondition))
 	}
 	expected.HeadURL, expected.TailURL, expected.Generation = "s3://bucket-c/prod", "s3://bucket-d/prod", 1
 	assert.Equal(t, expected, testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t).Log)
@@ -79,4 +79,15 @@ func FuzzDecodeLogLayout(f *testing.F) {
 			assert.Contains(t, []int{1, cluster.MaxLogStoreCount}, len(layout.ListURLs()))
 		}
 	})
+}
+
+func TestEarlierIncarnationCannotChangeIdentity(t *testing.T) {
+	_, stores := openBuckets(t, 4)
+	identity := generateIdentity(t)
+	identity.Origin = cluster.Origin{MoveID: 2, SealPosition: 9, TargetURL: stores[0].Location().String()}
+	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], identity))
+	earlier := testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t)
+	earlier.Origin = cluster.Origin{}
+	assert.ErrorContains(t, cluster.ReplacePeerCA(t.Context(), stores[0], earlier.GetIncarnation(), cluster.RequireCondition), "has moved back")
+	assert.ErrorContains(t, cluster.ReplaceLogStores(t.Context(), stores[0], earlier, nil, stores[3:], cluster.RequireCondition), "has moved back")
 }

@@ -106,7 +106,7 @@ func ReplaceLogStores(ctx context.Context, store objectstore.Backend, identity I
 	if buckets[0].ID == buckets[1].ID {
 		return newSharedBucketError(logStores[0].Location(), logStores[1].Location())
 	}
-	if err := updateIdentity(ctx, store, identity.ClusterID, policy, func(identity *Identity) {
+	if err := updateIdentity(ctx, store, identity.GetIncarnation(), policy, func(identity *Identity) {
 		if layout := &identity.Log; layout.HeadURL != buckets[0].URL || layout.TailURL != buckets[1].URL {
 			layout.HeadURL, layout.TailURL, layout.Generation = buckets[0].URL, buckets[1].URL, layout.Generation+1
 		}

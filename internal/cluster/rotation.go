@@ -23,17 +23,17 @@ const (
 	AllowUnconditional OverwritePolicy = true
 )
 
-// ReplacePeerCA stores the identity of clusterID with a new CA. Of concurrent calls the last one wins.
-func ReplacePeerCA(ctx context.Context, store objectstore.Backend, clusterID uint64, policy OverwritePolicy) error {
+// ReplacePeerCA stores the identity of incarnation with a new CA. Of concurrent calls the last one wins.
+func ReplacePeerCA(ctx context.Context, store objectstore.Backend, incarnation Incarnation, policy OverwritePolicy) error {
 	authority, err := newAuthority()
 	if err != nil {
 		return err
 	}
-	return updateIdentity(ctx, store, clusterID, policy, func(identity *Identity) { identity.PeerCA = authority })
+	return updateIdentity(ctx, store, incarnation, policy, func(identity *Identity) { identity.PeerCA = authority })
 }
 
 // updateIdentity may call update several times, each on the stored identity.
-func updateIdentity(ctx context.Context, store objectstore.Backend, clusterID uint64, policy OverwritePolicy, update func(*Identity)) error {
+func updateIdentity(ctx context.Context, store objectstore.Backend, incarnation Incarnation, policy OverwritePolicy, update func(*Identity)) error {
 	if policy == RequireCondition {
 		if err := selftest.CheckReplace(ctx, store); err != nil {
 			return err
@@ -45,7 +45,7 @@ func updateIdentity(ctx context.Context, store objectstore.Backend, clusterID ui
 		if err != nil {
 			return err
 		}
-		newBody, err := encodeUpdate(oldBody, clusterID, update)
+		newBody, err := encodeUpdate(oldBody, incarnation, update)
 		if err != nil {
 			return retry.MarkPermanent(err)
 		}
@@ -67,13 +67,13 @@ func updateIdentity(ctx context.Context, store objectstore.Backend, clusterID ui
 	})
 }
 
-func encodeUpdate(body []byte, clusterID uint64, update func(*Identity)) ([]byte, error) {
+func encodeUpdate(body []byte, incarnation Incarnation, update func(*Identity)) ([]byte, error) {
 	identity, err := decodeIdentity(body)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", IdentityKey, err)
 	}
-	if identity.ClusterID != clusterID {
-		return nil, fmt.Errorf("%s names cluster %x, expected %x", IdentityKey, identity.ClusterID, clusterID)
+	if err := incarnation.CheckObject(body); err != nil {
+		return nil, fmt.Errorf("%s %w", IdentityKey, err)
 	}
 	update(&identity)
 	return identityObject{Identity: identity}.encode()

@@ -61,7 +61,7 @@ func (f rotationFixture) rotateThroughProxy(conditionFault int, policy cluster.O
 		forwarder.ServeHTTP(writer, request)
 	}))
 	defer proxy.Close()
-	return cluster.ReplacePeerCA(f.t.Context(), (&teststore.Server{Endpoint: proxy.URL}).Open(f.t, devcluster.StoreURL), f.identity.ClusterID, policy)
+	return cluster.ReplacePeerCA(f.t.Context(), (&teststore.Server{Endpoint: proxy.URL}).Open(f.t, devcluster.StoreURL), f.identity.GetIncarnation(), policy)
 }
 
 func (f rotationFixture) loadIdentity() cluster.Identity {

@@ -100,5 +100,5 @@ func (p *peerLinks) publishPeers() {
 
 func (m *member) replacePeerCA(ctx context.Context, policy cluster.OverwritePolicy) error {
 	// A PUT that has failed may still have taken effect.
-	return errors.Join(cluster.ReplacePeerCA(ctx, m.store, m.identity.ClusterID, policy), m.peers.transport.ReloadAuthority(ctx))
+	return errors.Join(cluster.ReplacePeerCA(ctx, m.store, m.identity.GetIncarnation(), policy), m.peers.transport.ReloadAuthority(ctx))
 }

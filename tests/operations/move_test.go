@@ -138,7 +138,7 @@ func TestCommandsFailWithoutLogStores(t *testing.T) {
 	f := startMoveFixture(t, formatLogFlag(logURLA, logURLB))
 	f.member.Kill()
 	f.deletePrefixes(logURLA, logURLB)
-	for _, arguments := range [][]string{{"log"}, {"history", "key/1", "--work-dir", t.TempDir()}, {"log-stores", logURLA, logURLB}} {
+	for _, arguments := range [][]string{{"verify", "--work-dir", t.TempDir()}, {"log"}, {"history", "key/1", "--work-dir", t.TempDir()}, {"log-stores", logURLA, logURLB}} {
 		assert.Regexp(t, "tailrace: .*the end of the log is lost", f.requireFailure(arguments...))
 	}
 }

@@ -19,11 +19,11 @@ func TestPeersFollowAReplacedAuthority(t *testing.T) {
 	receive(t, second.dialers)
 	require.True(t, IsListening(t.Context(), identity, second.self))
 
-	require.NoError(t, cluster.ReplacePeerCA(t.Context(), store, identity.ClusterID, cluster.RequireCondition))
+	require.NoError(t, cluster.ReplacePeerCA(t.Context(), store, identity.GetIncarnation(), cluster.RequireCondition))
 	require.NoError(t, first.ReloadAuthority(t.Context()))
 	receive(t, second.dialers)
 	first.Send(2, []byte("message"))
 	require.Equal(t, "message", string(receive(t, second.deliveries).message))
 	require.False(t, IsListening(t.Context(), identity, second.self), "the old CA no longer verifies the member")
-	require.ErrorContains(t, cluster.ReplacePeerCA(t.Context(), store, identity.ClusterID+1, cluster.RequireCondition), "names cluster")
+	require.ErrorContains(t, cluster.ReplacePeerCA(t.Context(), store, cluster.Incarnation{ClusterID: identity.ClusterID + 1}, cluster.RequireCondition), "names cluster")
 }

@@ -67,7 +67,7 @@ func New(config Config) *Archive {
 	a := &Archive{config: config, store: newPacedStore(config.Store, config.IsBusy)}
 	a.status.IsAnswering, a.status.Prices = config.IsAnswering, pricing.GetListPrices(config.Store.Location().Scheme)
 	a.status.OpenSource = func(ctx context.Context) (*replay.Source, error) {
-		return replay.OpenSource(ctx, config.Store, config.Store, mirror.Options{OpenBucket: config.OpenLogBucket}, slog.New(slog.DiscardHandler))
+		return replay.OpenSource(ctx, config.Store, config.Store, mirror.Options{OpenBucket: config.OpenLogBucket, SkipsUnreachable: true}, slog.New(slog.DiscardHandler))
 	}
 	return a
 }

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,6 +113,12 @@ func (b *Bucket) selectPositions(ctx context.Context, query LogQuery) (first, la
 	}
 	if first, err = b.FindFirstPosition(ctx); err != nil {
 		return 0, 0, err
+	}
+	// The newest entries need no listing of the oldest, whose log stores may be unreachable.
+	if start := cmp.Or(query.From, tail.Position+1-min(uint64(query.Count), tail.Position+1)); query.Since.IsZero() && start >= first && start <= tail.Position {
+		if isOccupied, err := b.LogStore.IsOccupied(ctx, start); err != nil || isOccupied {
+			return start, tail.Position, err
+		}
 	}
 	// The first position of a restored cluster has no entry.
 	retiredEnd := first

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
@@ -127,23 +126,13 @@ func (p *Plan) checkStopReports(ctx context.Context) error {
 	return err
 }
 
-// checkEarlierLogStores reads one retained entry of each chain. The copy would wait for an unreachable one, without naming the remedy.
+// checkEarlierLogStores precedes the copy, which would fail at an unreachable log store without naming the remedy.
 func (p *Plan) checkEarlierLogStores(ctx context.Context) error {
-	chains, err := p.Source.LogStore.ListChains(ctx)
-	if err != nil || len(chains) < 2 {
-		return err
+	err := p.Source.CheckEarlierLogStores(ctx)
+	if errors.Is(err, replay.ErrWindowUnreachable) {
+		return fmt.Errorf("%w (repeat the command once they answer, or add --accept-gap to move without that part)", err)
 	}
-	return scheduler.ForEach(ctx, scheduler.System{}, len(chains)-1, groupLength, func(ctx context.Context, index int) error {
-		lastPosition := chains[index+1].FirstSegment*p.Source.Identity.SegmentSize - 1
-		isRetired, err := p.Source.IsRetired(ctx, lastPosition)
-		if err == nil && !isRetired {
-			_, err = p.Source.LogStore.IsOccupied(ctx, lastPosition)
-		}
-		if errors.Is(err, retry.ErrUnreadable) {
-			return fmt.Errorf("a part of the recovery window cannot be read (repeat the command once its log stores answer, or add --accept-gap to move without it): %w", err)
-		}
-		return err
-	})
+	return err
 }
 
 func (p *Plan) checkTarget(ctx context.Context) error {

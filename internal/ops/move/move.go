@@ -37,15 +37,6 @@ const (
 	requestTimeout = 2 * time.Second
 	// urgencyDuration exceeds a cut-over, and a round that is not limited by bandwidth.
 	urgencyDuration = 20 * time.Second
-	// What remains after a round is what the cluster wrote during it. So the seal
-	// follows a round that was short or, on a store with a high latency, small.
-	shortRoundDuration    = 2 * time.Second
-	smallRoundObjectCount = 2 * logformat.ClaimWindow
-	smallRoundBytes       = 4 << 20
-	// slowRoundWarningPeriod is the number of rounds for each warning.
-	slowRoundWarningPeriod = 10
-	// maxUnrestorableRounds rounds in a row may find no intact checkpoint.
-	maxUnrestorableRounds = 10
 	// deletionDelay follows the seal. A member that has missed the seal trusts its last sight of the
 	// tail for integrity.TailTimeout, and the response to a claim from that time for as long again.
 	deletionDelay = 2*integrity.TailTimeout + 500*time.Millisecond
@@ -331,50 +322,6 @@ func addLocation(store objectstore.Backend, err error) error {
 		return nil
 	}
 	return fmt.Errorf("%s: %w", store.Location(), err)
-}
-
-// copyInRounds returns once the target lacks only what the cluster has written in the last moments.
-func (p *Plan) copyInRounds(ctx context.Context, log *logCopier, checkpoints *checkpoint.Transfer) error {
-	var urgency retry.Urgency
-	var previousDuration time.Duration
-	ctx = retry.WithUrgency(ctx, &urgency)
-	for roundCount, unrestorableCount := 1, 0; ; roundCount++ {
-		startTime, startObjectCount, startBytes := time.Now(), p.progress.objectCount.Load(), p.progress.byteCount.Load()
-		var isRestorable bool
-		group, groupContext := errgroup.WithContext(ctx)
-		group.Go(func() error { return log.copyCommitted(groupContext) })
-		group.Go(func() (err error) {
-			if isRestorable, err = checkpoints.CopyCheckpoints(groupContext); err != nil {
-				return err
-			}
-			return checkpoints.CopyPendingChunks(groupContext)
-		})
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		duration := time.Since(startTime)
-		hasFewBytes := p.progress.byteCount.Load()-startBytes <= smallRoundBytes
-		// A round copies the writes of the previous one. If it has stalled, more than that remains.
-		isSmall := hasFewBytes && p.progress.objectCount.Load()-startObjectCount <= smallRoundObjectCount && duration <= 2*previousDuration
-		// With the usual timeouts, a round with a lost response is not short. Short ones would waste the bandwidth of a large round.
-		if previousDuration = duration; hasFewBytes {
-			urgency.ActivateFor(urgencyDuration)
-		} else {
-			urgency.Deactivate()
-		}
-		if unrestorableCount++; isRestorable {
-			unrestorableCount = 0
-		}
-		switch {
-		case unrestorableCount == maxUnrestorableRounds:
-			return fmt.Errorf("no verified checkpoint could be copied in %d rounds, so the cluster replaces them faster than this host copies, or %w", unrestorableCount, errDamagedSource)
-		case isRestorable && (duration <= shortRoundDuration || isSmall):
-			return nil
-		case roundCount%slowRoundWarningPeriod == 0:
-			p.config.Logger.Warn("the copy has not caught up with the cluster (run the command closer to the stores, or reduce the writes)",
-				"round_count", roundCount, "round_duration", duration.Round(time.Millisecond))
-		}
-	}
 }
 
 // cutOver has the steps during which writes wait, apart from the activation with the identity that it returns.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,7 +17,11 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
-const transferConcurrency = 64
+const (
+	transferConcurrency = 64
+	// checkpointsPerBatch are copied together. One after the other, their round trips could take longer than the cluster needs to write them.
+	checkpointsPerBatch = 16
+)
 
 // minWriteTimeout limits the first attempt to write an empty object.
 const minWriteTimeout = time.Second
@@ -140,9 +145,15 @@ func (t *Transfer) CopyCheckpoints(ctx context.Context) (isRestorable bool, err 
 	if err := group.Wait(); err != nil {
 		return false, err
 	}
+	var newIDs []uint64
 	for _, id := range slices.Concat(inSource.verified, inSource.retained, laterIDs) {
-		if err := t.copyCheckpoint(ctx, id); err != nil {
-			return false, fmt.Errorf("copy checkpoint %d: %w", id, err)
+		if _, isKnown := t.isIntact[id]; !isKnown && !slices.Contains(newIDs, id) {
+			newIDs = append(newIDs, id)
+		}
+	}
+	for ids := range slices.Chunk(newIDs, checkpointsPerBatch) {
+		if err := t.copyBatch(ctx, ids); err != nil {
+			return false, fmt.Errorf("copy checkpoints %v: %w", ids, err)
 		}
 	}
 	t.listedID = max(t.listedID, getNewestID(inSource.verified))
@@ -163,16 +174,18 @@ func (t *Transfer) getWriter(byteCount int) retry.Store {
 // updateListing makes the target list sourceIDs. It unlists only checkpoints that the source is
 // known to have dropped, which excludes keptIDs, because members may already use the target.
 func (t *Transfer) updateListing(ctx context.Context, formatKey func(uint64) string, targetIDs, sourceIDs, keptIDs []uint64) error {
-	for _, id := range sourceIDs {
-		if t.isIntact[id] && !slices.Contains(targetIDs, id) {
-			object, err := t.target.store.ReadObject(ctx, formatManifestKey(id))
-			if err == nil {
-				err = t.getWriter(len(object)).Put(ctx, formatKey(id), object)
-			}
-			if err != nil {
-				return err
-			}
+	if err := scheduler.ForEach(ctx, t.target.store.Scheduler, len(sourceIDs), checkpointsPerBatch, func(ctx context.Context, index int) error {
+		id := sourceIDs[index]
+		if !t.isIntact[id] || slices.Contains(targetIDs, id) {
+			return nil
 		}
+		object, err := t.target.store.ReadObject(ctx, formatManifestKey(id))
+		if err != nil {
+			return err
+		}
+		return t.getWriter(len(object)).Put(ctx, formatKey(id), object)
+	}); err != nil {
+		return err
 	}
 	var droppedKeys []string
 	for _, id := range targetIDs {
@@ -183,44 +196,101 @@ func (t *Transfer) updateListing(ctx context.Context, formatKey func(uint64) str
 	return t.getWriter(0).Delete(ctx, droppedKeys...)
 }
 
-func (t *Transfer) copyCheckpoint(ctx context.Context, id uint64) error {
-	if _, isKnown := t.isIntact[id]; isKnown {
-		return nil
-	}
-	manifest, err := t.source.ReadRetainedManifest(ctx, id)
-	if errors.Is(err, ErrDamaged) {
-		return nil // The upload has not finished, or the checkpoint was dropped.
-	} else if err != nil {
+// checkpointCopy is one checkpoint of a batch. Its manifest is the zero value if the upload has not finished, or the checkpoint was dropped.
+type checkpointCopy struct {
+	manifest Manifest
+	// damage is set once a chunk is missing or damaged in the source.
+	damage atomic.Pointer[error]
+}
+
+// chunkCopy is a chunk that the target lacks, and the checkpoints that need it.
+type chunkCopy struct {
+	file   File
+	index  int
+	owners []*checkpointCopy
+}
+
+// copyBatch sets isIntact for each of ids that has a manifest.
+func (t *Transfer) copyBatch(ctx context.Context, ids []uint64) error {
+	tasks, copies := t.source.store.Scheduler, make([]checkpointCopy, len(ids))
+	if err := scheduler.ForEach(ctx, tasks, len(ids), len(ids), func(ctx context.Context, index int) error {
+		manifest, err := t.source.ReadRetainedManifest(ctx, ids[index])
+		if err == nil {
+			copies[index].manifest = manifest
+		} else if errors.Is(err, ErrDamaged) {
+			return nil
+		}
+		return err
+	}); err != nil {
 		return err
 	}
-	type chunkReference struct{ fileIndex, chunkIndex int }
-	var missing []chunkReference
-	for fileIndex, file := range manifest.Files {
-		for chunkIndex, expected := range file.Checksums {
-			if actual, isCopied := t.checksums[file.formatChunkKey(chunkIndex)]; !isCopied || actual != expected {
-				missing = append(missing, chunkReference{fileIndex, chunkIndex})
-			}
-		}
-	}
-	err = scheduler.ForEach(ctx, t.source.store.Scheduler, len(missing), transferConcurrency, func(ctx context.Context, index int) error {
-		file, chunkIndex := manifest.Files[missing[index].fileIndex], missing[index].chunkIndex
-		_, length := file.getChunkBounds(chunkIndex)
-		return t.window.RunTransfer(ctx, length, func() error { return t.copyChunk(ctx, file, chunkIndex) })
-	})
-	if errors.Is(err, ErrDamaged) {
-		t.source.store.Logger.Info("skipping a checkpoint that was dropped meanwhile, or is damaged", "checkpoint_id", id, "reason", err)
-		t.isIntact[id] = false
-		return nil
-	} else if err != nil {
+	chunks := t.listMissingChunks(copies)
+	if err := scheduler.ForEach(ctx, tasks, len(chunks), transferConcurrency, func(ctx context.Context, index int) error {
+		return t.copySharedChunk(ctx, chunks[index])
+	}); err != nil {
 		return err
 	}
 	putManifest := func(ctx context.Context, key string, body []byte) (bool, error) {
 		return false, t.getWriter(len(body)).Put(ctx, key, body)
 	}
-	if err := t.target.writeManifest(ctx, putManifest, formatManifestKey(id), manifest); err != nil {
+	if err := scheduler.ForEach(ctx, tasks, len(ids), len(ids), func(ctx context.Context, index int) error {
+		if copies[index].manifest.ID == 0 || copies[index].damage.Load() != nil {
+			return nil
+		}
+		return t.target.writeManifest(ctx, putManifest, formatManifestKey(ids[index]), copies[index].manifest)
+	}); err != nil {
 		return err
 	}
-	t.isIntact[id] = true
+	for index, id := range ids {
+		damage := copies[index].damage.Load()
+		if damage != nil {
+			t.source.store.Logger.Info("skipping a checkpoint that was dropped meanwhile, or is damaged", "checkpoint_id", id, "reason", *damage)
+		}
+		if copies[index].manifest.ID != 0 {
+			t.isIntact[id] = damage == nil
+		}
+	}
+	return nil
+}
+
+// listMissingChunks lists each chunk once, in the order of copies.
+func (t *Transfer) listMissingChunks(copies []checkpointCopy) (chunks []*chunkCopy) {
+	type chunkID struct {
+		key      string
+		checksum uint64
+	}
+	chunksByID := map[chunkID]*chunkCopy{}
+	for copyIndex := range copies {
+		for _, file := range copies[copyIndex].manifest.Files {
+			for index, expected := range file.Checksums {
+				id := chunkID{file.formatChunkKey(index), expected}
+				if actual, isCopied := t.checksums[id.key]; isCopied && actual == expected {
+					continue
+				}
+				if chunksByID[id] == nil {
+					chunksByID[id] = &chunkCopy{file: file, index: index}
+					chunks = append(chunks, chunksByID[id])
+				}
+				chunksByID[id].owners = append(chunksByID[id].owners, &copies[copyIndex])
+			}
+		}
+	}
+	return chunks
+}
+
+// copySharedChunk skips a chunk that only damaged checkpoints need.
+func (t *Transfer) copySharedChunk(ctx context.Context, chunk *chunkCopy) error {
+	if !slices.ContainsFunc(chunk.owners, func(owner *checkpointCopy) bool { return owner.damage.Load() == nil }) {
+		return nil
+	}
+	_, length := chunk.file.getChunkBounds(chunk.index)
+	err := t.window.RunTransfer(ctx, length, func() error { return t.copyChunk(ctx, chunk.file, chunk.index) })
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	for _, owner := range chunk.owners {
+		owner.damage.Store(&err)
+	}
 	return nil
 }
 
