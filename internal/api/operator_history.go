@@ -126,10 +126,7 @@ type changePage struct {
 
 func (p *changePage) addChange(change *adminpb.Change) error {
 	if p.limit != 0 && p.addedCount == p.limit {
-		p.pending.NextPageToken = adminpb.FormatPageToken(func(w *fieldcodec.Writer) {
-			w.WriteInt(p.cursor.revision)
-			w.WriteInt(p.cursor.changeCount)
-		})
+		p.pending.NextPageToken = adminpb.FormatChangesToken(p.cursor.revision, p.cursor.changeCount)
 		return errPageFull
 	}
 	if p.cursor.advance(change.Revision); change.Revision < p.start.revision || change.Revision == p.start.revision && p.cursor.changeCount <= p.start.changeCount {

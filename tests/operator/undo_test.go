@@ -160,3 +160,23 @@ func TestPagesOfChangesSplitRevisions(t *testing.T) {
 		f.compactHistory()
 	}
 }
+
+func TestUndoLeavesKeyThatWasCreatedAndDeletedAgain(t *testing.T) {
+	f := startFixture(t, testcluster.Options{MemberCount: 1, ServeFlags: []string{"--checkpoint-interval", "300ms"}})
+	f.putTable(f.root, 0, 4, "good")
+	deletion := testassert.RequireOK(f.root.Delete(t.Context(), "/app/routes/", clientv3.WithPrefix()))(t).Header.Revision
+	createAndDelete := func(index int) {
+		f.putKey(f.root, formatRoute(index), "later")
+		testassert.RequireOK(f.root.Delete(t.Context(), formatRoute(index)))(t)
+	}
+	createAndDelete(0)
+	preview := f.requireOutput("deployer", buildUndo(deletion)...)
+	assert.Contains(t, preview, fmt.Sprintf("skip-changed %q", formatRoute(0)))
+
+	createAndDelete(1)
+	f.compactHistory()
+	createAndDelete(2)
+	f.requireFailure("3 keys changed after revision", "oncall", append([]string{"revert", "/app/routes/", "--prefix"}, strings.Fields(planFlagsPattern.FindString(preview))...)...)
+	values, _ := f.readValues()
+	assert.Equal(t, map[string]string{formatRoute(3): "good"}, values)
+}

@@ -117,3 +117,18 @@ func TestRevertOfRecentStateNeedsNoLog(t *testing.T) {
 	_, err := runCommand(t, f.Store, "revert", "key", "--at", "1m", "--endpoints", other.Endpoints()[0])
 	assert.ErrorContains(t, err, "but --store holds cluster")
 }
+
+func TestResumedRevertLeavesKeyThatWasDeletedSince(t *testing.T) {
+	f := startFixture(t, 1, time.Hour)
+	f.putKey("/routes/kept", "value")
+	revision := f.putKey("/routes/deleted", "value")
+	testassert.RequireOK(f.client.Delete(t.Context(), "/routes/", clientv3.WithPrefix()))(t)
+	planFlags := strings.Fields(planFlagsPattern.FindString(testassert.RequireOK(f.runRevert("--revision", fmt.Sprint(revision), "--yes"))(t)))
+	testassert.RequireOK(f.client.Delete(t.Context(), "/routes/deleted"))(t)
+	f.retainCheckpoints(1)
+	f.compactHistory()
+
+	_, err := f.runRevert(planFlags...)
+	require.ErrorContains(t, err, "1 keys changed after the preview")
+	assert.Equal(t, map[string]string{"/routes/kept": "value"}, f.readValues("/routes"))
+}

@@ -114,3 +114,11 @@ func (x *WatchersRequest) MergeResponses(a, b *WatchersResponse) *WatchersRespon
 	merged.Header, merged.TotalCount, merged.Coverage = a.Header, a.TotalCount+b.TotalCount, MergeCoverage(a.Coverage, b.Coverage)
 	return merged
 }
+
+// FormatChangesToken returns the page token of ListChanges that skips the first skippedCount changes of revision, and all earlier ones.
+func FormatChangesToken(revision, skippedCount int64) string {
+	return FormatPageToken(func(w *codec.Writer) {
+		w.WriteInt(revision)
+		w.WriteInt(skippedCount)
+	})
+}

@@ -148,11 +148,12 @@ func (a *Archive) FindRevision(ctx context.Context, date int64) (revision int64,
 // ListChanges implements api.Archive.
 func (a *Archive) ListChanges(ctx context.Context, asked api.ChangeQuery, notify func(*adminpb.Notice)) error {
 	request := asked.Request
-	query := history.StateQuery{FirstRevision: asked.FirstRevision, OmitsAuthors: !asked.IncludesAuthors, Query: history.Query{
+	query := history.StateQuery{OmitsAuthors: !asked.IncludesAuthors, Query: history.Query{
 		Filter: replay.Filter{
 			Keys: keyrange.Range{Key: request.Key, End: request.RangeEnd}, User: request.User,
 			Since: time.UnixMilli(max(request.SinceDate, 1)), Until: adminpb.ConvertToTime(request.UntilDate),
 		},
+		FirstRevision:  asked.FirstRevision,
 		IncludesValues: request.IncludeValues,
 		Visit:          func(change history.Change) error { return asked.Visit(change.BuildMessage()) },
 	}}

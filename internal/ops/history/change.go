@@ -39,6 +39,9 @@ type Change struct {
 	Address netip.AddrPort `json:"address,omitzero"`
 }
 
+// IsDeletion reports whether the change has deleted its key.
+func (c Change) IsDeletion() bool { return c.Operation == deleteOperation }
+
 // WriteText prints one line. It quotes all text from users.
 func (c Change) WriteText(output io.Writer) error {
 	var text strings.Builder

@@ -16,6 +16,8 @@ import (
 // Query selects changes, and receives them.
 type Query struct {
 	replay.Filter
+	// FirstRevision, unless 0, replaces Since.
+	FirstRevision  int64
 	IncludesValues bool
 	// Visit receives the changes in order of revision.
 	Visit func(Change) error
@@ -25,6 +27,9 @@ type Query struct {
 func ListFromBucket(ctx context.Context, source *replay.Source, directory string, query Query) error {
 	if source.LogLoss != nil {
 		return source.LogLoss
+	}
+	if query.FirstRevision > 1 {
+		return replayChanges(ctx, source, directory, replay.Point{Revision: query.FirstRevision - 1, SelectsCheckpoint: true}, query)
 	}
 	for first := (replay.Point{Time: query.Since, AcceptsEarlierState: true}); ; {
 		// The window's start moves on while a replay runs.
@@ -52,7 +57,7 @@ func replayChanges(ctx context.Context, source *replay.Source, directory string,
 	}
 	replayed.SetEventLimit(math.MaxInt64)
 	// Only the leading entries are skipped, because a later one can have a date that was behind.
-	hasStarted, last := replayed.PrecedesLowDates, replay.Point{Time: query.Until}
+	hasStarted, last := replayed.PrecedesLowDates || first.SelectsCheckpoint, replay.Point{Time: query.Until}
 	err = replayed.Advance(ctx, last, func(record *replay.Record, applied state.Applied) error {
 		if hasStarted = hasStarted || replayed.GetTime().After(query.Since); !hasStarted {
 			return nil
@@ -69,7 +74,7 @@ func replayChanges(ctx context.Context, source *replay.Source, directory string,
 func reportEntry(machine *state.Machine, query *Query, record *replay.Record, events []mvcc.Event) (err error) {
 	var entry *attributor
 	for _, event := range events {
-		if event.RangeEnd == nil && !query.Keys.Contains(event.Kv.Key) {
+		if event.Kv.ModRevision < query.FirstRevision || event.RangeEnd == nil && !query.Keys.Contains(event.Kv.Key) {
 			continue
 		}
 		if entry == nil {

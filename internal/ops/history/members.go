@@ -54,6 +54,9 @@ func listFromMember(ctx context.Context, client *clientv3.Client, query Query, o
 		Key: query.Keys.Key, RangeEnd: query.Keys.End, SinceDate: max(query.Since.UnixMilli(), 0), UntilDate: adminpb.ConvertToDate(query.Until),
 		User: query.User, IncludeValues: query.IncludesValues, OlderChanges: olderChanges,
 	}
+	if query.FirstRevision != 0 {
+		request.PageToken = adminpb.FormatChangesToken(query.FirstRevision, 0)
+	}
 	return adminpb.ReceiveStream(ctx, adminpb.NewOperatorClient(client.ActiveConnection()).ListChanges, request, func(response *adminpb.ChangesResponse) error {
 		if response.Notice.Log(); response.OmittedRevision != 0 {
 			slog.Warn("omitting the changes that the member no longer holds; with the operator role or --store, an explicit --since replays them",
@@ -71,7 +74,7 @@ func listFromMember(ctx context.Context, client *clientv3.Client, query Query, o
 // BuildMessage returns the wire form of c.
 func (c Change) BuildMessage() *adminpb.Change {
 	message := &adminpb.Change{
-		Date: c.Time.UnixMilli(), Revision: c.Revision, Position: c.Position, IsDeletion: c.Operation == deleteOperation, Key: c.Key,
+		Date: c.Time.UnixMilli(), Revision: c.Revision, Position: c.Position, IsDeletion: c.IsDeletion(), Key: c.Key,
 		ValueBytes: int64(c.ValueBytes), Value: c.Value, Lease: c.Lease, Command: c.Command, User: c.User,
 	}
 	if c.Address.IsValid() {

@@ -47,8 +47,6 @@ func FindRevision(ctx context.Context, source *replay.Source, machine *state.Mac
 // StateQuery is a Query of a member's state.
 type StateQuery struct {
 	Query
-	// FirstRevision, unless 0, replaces Since.
-	FirstRevision int64
 	// OmitsAuthors leaves Change.Command, User and Address empty, and reads no entry.
 	OmitsAuthors bool
 	// ReportOmission, unless nil, replaces ErrNotHeld for changes that are too old. It receives the last omitted revision.

@@ -29,6 +29,8 @@ type Point struct {
 	Position uint64
 	// AcceptsEarlierState selects the earliest state of an ambiguous Time, instead of ErrAmbiguousTime.
 	AcceptsEarlierState bool
+	// SelectsCheckpoint selects the newest checkpoint up to Revision, and replays nothing.
+	SelectsCheckpoint bool
 	// includesNextRevision continues after Revision, through the command that creates the next one, or as far as the log is usable.
 	includesNextRevision bool
 	// maxBasePosition, unless it is 0, excludes the later checkpoints.

@@ -68,7 +68,7 @@ func (s *State) Advance(ctx context.Context, point Point, observe func(*Record, 
 	if point.includesNextRevision {
 		lastRevision++
 	}
-	if lastRevision == s.Revision() || point.Position != 0 && point.Position == s.Position() {
+	if lastRevision == s.Revision() || point.SelectsCheckpoint || point.Position != 0 && point.Position == s.Position() {
 		return nil
 	}
 	tail, err := s.source.FindTail(ctx, s.Position())

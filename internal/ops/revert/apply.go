@@ -82,6 +82,7 @@ func newTransaction(steps []Step) *pb.TxnRequest {
 // writer is one call of Plan.Apply.
 type writer struct {
 	options      *Options
+	deletions    *deletionTracker
 	reportChange func(Step) error
 	// liveLeases says whether each lease of the target still exists.
 	liveLeases map[int64]bool
@@ -102,7 +103,7 @@ func (p *Plan) Apply(ctx context.Context, reportChange func(Step) error) (Outcom
 	if !summary.IsAtomic {
 		limit = TransactionSize{min(limit.KeyCount, splitTransactionKeys), min(limit.ByteCount, splitTransactionBytes)}
 	}
-	w := &writer{options: &p.options, reportChange: reportChange, liveLeases: map[int64]bool{}, loggedAt: time.Now()}
+	w := &writer{options: &p.options, deletions: p.deletions, reportChange: reportChange, liveLeases: map[int64]bool{}, loggedAt: time.Now()}
 	w.outcome.Changed, w.outcome.TooLarge = summary.Counts[SkipChanged], summary.Counts[SkipTooLarge]
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(transactionConcurrency)
@@ -151,8 +152,13 @@ func (w *writer) detachEndedLease(ctx context.Context, target *mvccpb.KeyValue) 
 }
 
 // writeSteps writes in one transaction all steps whose keys have not changed.
-func (w *writer) writeSteps(ctx context.Context, steps []Step) error {
-	for fruitlessCount := 0; len(steps) > 0; {
+func (w *writer) writeSteps(ctx context.Context, steps []Step) (err error) {
+	for fruitlessCount := 0; ; {
+		if steps, err = w.removeDeletedSteps(steps); err != nil {
+			return err
+		} else if len(steps) == 0 {
+			break
+		}
 		response, err := w.commitWithRetry(ctx, newTransaction(steps))
 		if err != nil {
 			return err
@@ -179,6 +185,33 @@ func (w *writer) writeSteps(ctx context.Context, steps []Step) error {
 	return nil
 }
 
+// removeDeletedSteps counts and reports the creations whose keys were created and deleted after the plan.
+func (w *writer) removeDeletedSteps(steps []Step) (remaining []Step, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, step := range steps {
+		var revision int64
+		if step.Action == Create {
+			if revision, err = w.deletions.findDeletion(step.Key); err != nil {
+				return nil, err
+			}
+		}
+		if revision == 0 {
+			remaining = append(remaining, step)
+		} else if err := w.skipChangedStep(step); err != nil {
+			return nil, err
+		}
+	}
+	return remaining, nil
+}
+
+// skipChangedStep needs the mutex.
+func (w *writer) skipChangedStep(step Step) error {
+	w.outcome.Changed++
+	step.Action = SkipChanged
+	return w.reportChange(step)
+}
+
 // removeChangedSteps counts and reports the steps that it removes.
 func (w *writer) removeChangedSteps(ctx context.Context, steps []Step) (unchanged []Step, err error) {
 	reads := new(pb.TxnRequest)
@@ -202,9 +235,7 @@ func (w *writer) removeChangedSteps(ctx context.Context, steps []Step) (unchange
 		case isEquivalent(current, step.Target):
 			w.outcome.AlreadyReverted++
 		default:
-			w.outcome.Changed++
-			step.Action = SkipChanged
-			err = cmp.Or(err, w.reportChange(step))
+			err = cmp.Or(err, w.skipChangedStep(step))
 		}
 	}
 	return unchanged, err

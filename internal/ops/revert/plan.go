@@ -57,14 +57,16 @@ type Step struct {
 	Preview, Target *mvccpb.KeyValue
 }
 
-// Plan is a function of its revisions, so the same revisions always give the same plan.
+// Plan is a function of its revisions, except that it creates no key that was deleted after them.
 type Plan struct {
 	options Options
 	// undone is the preview, unless Options.LastUndoneRevision is set.
 	preview, target, undone snapshot
+	// deletions is nil if no key is to be created.
+	deletions *deletionTracker
 }
 
-// NewPlan reads the states, and changes nothing.
+// NewPlan reads the states, and changes nothing. The plan can be applied until ctx ends.
 func NewPlan(ctx context.Context, options Options) (_ *Plan, err error) {
 	p := &Plan{options: options}
 	snapshots := snapshotSet{options: &p.options, byRevision: map[int64]snapshot{}}
@@ -79,18 +81,39 @@ func NewPlan(ctx context.Context, options Options) (_ *Plan, err error) {
 	// This comes last, because a replay may take minutes.
 	previewRevision := options.PreviewRevision
 	if previewRevision == 0 {
-		response, err := options.Client.Get(ctx, string(options.Keys.Key), clientv3.WithCountOnly())
-		if err != nil {
-			return nil, fmt.Errorf("read the current revision: %w", err)
+		if previewRevision, err = options.readRevision(ctx); err != nil {
+			return nil, err
 		}
-		previewRevision = response.Header.Revision
 	}
 	if minRevision := max(p.target.revision, p.undone.revision); previewRevision < minRevision {
 		return nil, fmt.Errorf("the preview's revision %d precedes the target's revision %d", previewRevision, minRevision)
 	}
-	p.preview, err = snapshots.takeSnapshot(ctx, replay.Point{Revision: previewRevision}, 0)
+	if p.preview, err = snapshots.takeSnapshot(ctx, replay.Point{Revision: previewRevision}, 0); err != nil {
+		return nil, err
+	}
 	p.undone = cmp.Or(p.undone, p.preview)
+	summary, err := p.Summarize(func(Step) error { return ctx.Err() })
+	if err == nil && summary.Counts[Create] > 0 {
+		p.deletions, err = startDeletionTracker(ctx, &p.options, p.undone.revision)
+	}
 	return p, err
+}
+
+func (o *Options) readRevision(ctx context.Context) (int64, error) {
+	response, err := o.Client.Get(ctx, string(o.Keys.Key), clientv3.WithCountOnly())
+	if err != nil {
+		return 0, fmt.Errorf("read the current revision: %w", err)
+	}
+	return response.Header.Revision, nil
+}
+
+// wasDeleted ignores the deletions after the plan, so that all scans agree. The writer checks those, and the tracker's error.
+func (p *Plan) wasDeleted(key []byte) bool {
+	if p.deletions == nil {
+		return false
+	}
+	revision, _ := p.deletions.findDeletion(key)
+	return revision != 0 && revision <= p.deletions.plannedRevision
 }
 
 // ScanSteps visits the steps in key order.
@@ -129,7 +152,7 @@ func (p *Plan) ScanSteps(visit func(Step) error) error {
 
 func (p *Plan) selectAction(step Step, undone *mvccpb.KeyValue) Action {
 	switch {
-	case step.Preview.GetModRevision() != undone.GetModRevision():
+	case step.Preview.GetModRevision() != undone.GetModRevision(), step.Preview == nil && p.wasDeleted(step.Key):
 		return SkipChanged
 	case !p.options.IncludesLeased && (step.Preview.GetLease() != 0 || step.Target.GetLease() != 0):
 		return SkipLeased

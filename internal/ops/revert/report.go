@@ -1,6 +1,7 @@
 package revert
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -116,7 +117,7 @@ func (s Summary) WriteText(output io.Writer, isConfirmed bool) error {
 	}
 	fmt.Fprintf(&text, ": %d keys to create, %d to update, %d to delete, and %d leased keys to skip\n", s.Counts[Create], s.Counts[Update], s.Counts[Delete], s.Counts[SkipLeased])
 	if count := s.Counts[SkipChanged]; count > 0 {
-		fmt.Fprintf(&text, "%d keys have changed since revision %d, and are left as they are\n", count, s.LastUndoneRevision)
+		fmt.Fprintf(&text, "%d keys have changed since revision %d, and are left as they are\n", count, cmp.Or(s.LastUndoneRevision, s.PreviewRevision))
 	}
 	if !s.IsAtomic {
 		fmt.Fprintf(&text, "This revert has %d keys and %d bytes, but a transaction holds %d (--max-txn-ops) and %d (--max-request-bytes).\n"+
