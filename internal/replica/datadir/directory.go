@@ -55,6 +55,19 @@ func Lock(fs vfs.FS, path string) (*Directory, error) {
 	if err := localfs.CreateDirectory(fs, path, 0o700); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
+	directory, err := lockExisting(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(localfs.SyncDirectory(fs, path), directory.removeAll(pinsName, SnapshotName, ReplayName, InspectionName, IncomingName))
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("prepare data directory: %w", err), directory.lock.Close())
+	}
+	return directory, nil
+}
+
+// lockExisting deletes nothing.
+func lockExisting(fs vfs.FS, path string) (*Directory, error) {
 	names, err := fs.List(path)
 	if err != nil {
 		return nil, fmt.Errorf("read data directory: %w", err)
@@ -67,10 +80,6 @@ func Lock(fs vfs.FS, path string) (*Directory, error) {
 	directory := &Directory{fs: fs, path: path, verdicts: map[string]Verdict{}}
 	if directory.lock, err = fs.Lock(directory.GetPath(lockName)); err != nil {
 		return nil, fmt.Errorf("lock data directory %s (stop the member that uses it, or choose another --data-dir): %w", path, err)
-	}
-	err = errors.Join(localfs.SyncDirectory(fs, path), directory.removeAll(pinsName, SnapshotName, ReplayName, InspectionName, IncomingName))
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("prepare data directory: %w", err), directory.lock.Close())
 	}
 	return directory, nil
 }

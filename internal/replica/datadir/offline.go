@@ -26,7 +26,7 @@ func OpenStoppedState(options state.Options) (*StoppedState, error) {
 	if !(&Directory{fs: options.FS, path: path}).Contains(lockName) {
 		return nil, fmt.Errorf("%s is not a member's data directory: it has no file %q", path, lockName)
 	}
-	directory, err := Lock(options.FS, path)
+	directory, err := lockExisting(options.FS, path)
 	if err != nil {
 		return nil, err
 	}

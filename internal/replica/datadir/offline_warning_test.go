@@ -50,3 +50,16 @@ func TestStoppedStateSkipsReplacedDatabaseThatDiverged(t *testing.T) {
 	require.NoError(t, vfs.Default.RemoveAll(directory.GetPath(StateName)))
 	requireOpened(2, "prefer another member's directory")
 }
+
+func TestStoppedStateDeletesNoTemporaryDatabase(t *testing.T) {
+	directory := testassert.RequireOK(Lock(vfs.Default, t.TempDir()))(t)
+	machine := testassert.RequireOK(state.Open(state.Options{ClusterID: 1, InitialSettings: command.DefaultSettings(), Directory: directory.GetPath(StateName), CacheSize: 1 << 20}))(t)
+	testassert.RequireOK(machine.Apply([]state.Entry{{Position: 1}}))(t)
+	require.NoError(t, machine.Close())
+	require.NoError(t, vfs.Default.MkdirAll(directory.GetPath(SnapshotName), 0o700))
+	require.NoError(t, directory.lock.Close())
+
+	options := state.Options{Directory: directory.path, FS: vfs.Default, CacheSize: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, testassert.RequireOK(OpenStoppedState(options))(t).Close())
+	require.DirExists(t, directory.GetPath(SnapshotName))
+}
