@@ -64,6 +64,8 @@ type valueWorkload struct {
 	mutex               sync.Mutex
 	history             valueHistory
 	readCountsBySession map[string]int
+	// abandonedWrites maps the index of a key to the repetition of its write with an unknown outcome.
+	abandonedWrites sync.Map
 }
 
 func preloadValues(t *testing.T, etcd *clientv3.Client) *valueWorkload {
@@ -106,6 +108,9 @@ func (w *valueWorkload) start(recorder *Recorder) {
 
 // writeValue repeats one transaction under its request ID until it is acknowledged, even after the workload has stopped.
 func (w *valueWorkload) writeValue(index int) {
+	if _, isAbandoned := w.abandonedWrites.Load(index); isAbandoned {
+		return
+	}
 	key, oldValue := formatValueKey(index), w.values[index]
 	newValue := drawValue(drawElement([]int{100, largeValueSize, largeValueSize, 2 * largeValueSize}))
 	comparison, operation := clientv3.Compare(clientv3.Value(key), "=", oldValue), clientv3.OpPut(key, newValue, clientv3.WithPrevKV())
@@ -119,7 +124,17 @@ func (w *valueWorkload) writeValue(index int) {
 	case draw < 10: // Apply then needs no old value.
 		comparison, operation = clientv3.Compare(clientv3.Version(key), ">", 0), clientv3.OpPut(key, newValue)
 	}
-	ctx, cancel := context.WithTimeout(client.WithRequestID(w.t.Context(), uuid.Must(uuid.NewV7()).String()), waitTimeout)
+	requestID := uuid.Must(uuid.NewV7()).String()
+	commit := func() bool { return w.commitValue(index, requestID, comparison, operation, newValue) }
+	if !commit() {
+		w.abandonedWrites.Store(index, commit)
+	}
+}
+
+// commitValue fails the test unless the write is acknowledged in time.
+func (w *valueWorkload) commitValue(index int, requestID string, comparison clientv3.Cmp, operation clientv3.Op, newValue string) (isRecorded bool) {
+	key := formatValueKey(index)
+	ctx, cancel := context.WithTimeout(client.WithRequestID(w.t.Context(), requestID), waitTimeout)
 	defer cancel()
 	var response *clientv3.TxnResponse
 	err := retryUntilSuccess(ctx, func(ctx context.Context) (err error) {
@@ -127,7 +142,7 @@ func (w *valueWorkload) writeValue(index int) {
 		return err
 	})
 	if !assert.NoError(w.t, err, key) || !assert.True(w.t, response.Succeeded, "the comparison of %s at revision %d", key, response.Header.Revision) {
-		return
+		return false
 	}
 	w.values[index] = newValue
 	w.recorder.observeRevision(response.Header.Revision)
@@ -138,6 +153,7 @@ func (w *valueWorkload) writeValue(index int) {
 		assert.Equal(w.t, versions[len(versions)-1], convertValueVersion(previous))
 	}
 	w.history.versions[index] = append(versions, valueVersion{index, response.Header.Revision, crc32.ChecksumIEEE([]byte(newValue)), newValue == ""})
+	return true
 }
 
 func (w *valueWorkload) readRandomRange(ctx context.Context) {
@@ -259,6 +275,12 @@ func (w *valueWorkload) checkHistory() {
 		})
 	}
 	err := finalReads.Wait()
+	// An abandoned write may have applied. Without its outcome, each read of it would count as a wrong value.
+	var repetitions sync.WaitGroup
+	for _, commit := range w.abandonedWrites.Range {
+		repetitions.Go(func() { commit.(func() bool)() })
+	}
+	repetitions.Wait()
 	writeCount, eventCount := -valueKeyCount, 0
 	for _, versions := range w.history.versions {
 		writeCount += len(versions)

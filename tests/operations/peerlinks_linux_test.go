@@ -20,6 +20,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 // namespaceVariable is set for the test process inside a network namespace.
@@ -37,7 +38,7 @@ func enterNetworkNamespace(t *testing.T, host netip.Addr) (isInside bool) {
 		}
 		output, err := inner.CombinedOutput()
 		if inner.Process == nil {
-			t.Skipf("needs user namespaces: %v", err)
+			testtool.SkipOutsideCI(t, "needs user namespaces: %v", err)
 		}
 		require.NoError(t, err, string(output))
 		require.Contains(t, string(output), "--- PASS: "+t.Name())

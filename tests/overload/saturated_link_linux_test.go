@@ -15,6 +15,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 const (
@@ -33,7 +34,7 @@ func runInCappedNamespace(t *testing.T, run func()) {
 		return
 	}
 	if output, err := exec.Command("unshare", "--net", "sh", "-ec", capScript).CombinedOutput(); err != nil {
-		t.Skipf("the test needs root, unshare, ip and tc: %v: %s", err, output)
+		testtool.SkipOutsideCI(t, "the test needs root, unshare, ip and tc: %v: %s", err, output)
 	}
 	command := exec.CommandContext(t.Context(), "unshare", "--net", "sh", "-ec", capScript+`; exec "$@"`, "sh", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
 	command.Env = append(os.Environ(), namespaceVariable+"=1")

@@ -20,6 +20,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 // restartOnOwnDisk starts member on a new file system. stall blocks all writes to that until resume is called.
@@ -29,7 +30,7 @@ func restartOnOwnDisk(t *testing.T, member *testcluster.Member) (stall func() (r
 	image := filepath.Join(t.TempDir(), "disk")
 	setup := exec.Command("sh", "-ec", `truncate -s 4G "$0"; mkfs.ext4 -q "$0"; mount -o loop "$0" "$1"; rmdir "$1/lost+found"`, image, member.DataDirectory)
 	if output, err := setup.CombinedOutput(); err != nil {
-		t.Skipf("cannot mount a file system: %v: %s", err, output)
+		testtool.SkipOutsideCI(t, "cannot mount a file system: %v: %s", err, output)
 	}
 	t.Cleanup(func() {
 		defer func() { require.NoError(t, exec.Command("umount", "--lazy", member.DataDirectory).Run()) }()

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 func TestPutsLeaveTheSpaceThatTheDownloadNeeds(t *testing.T) {
@@ -20,7 +21,7 @@ func TestPutsLeaveTheSpaceThatTheDownloadNeeds(t *testing.T) {
 	member.Wipe()
 	require.NoError(t, os.MkdirAll(member.DataDirectory, 0o700))
 	if err := syscall.Mount("tmpfs", member.DataDirectory, "tmpfs", 0, fmt.Sprint("size=", diskBytes)); err != nil {
-		t.Skipf("cannot mount a small file system: %v", err)
+		testtool.SkipOutsideCI(t, "cannot mount a small file system: %v", err)
 	}
 	t.Cleanup(func() {
 		defer func() { require.NoError(t, syscall.Unmount(member.DataDirectory, syscall.MNT_DETACH)) }()

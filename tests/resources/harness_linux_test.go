@@ -20,6 +20,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 const (
@@ -56,7 +57,7 @@ func newCgroup(t testing.TB, limitBytes int64) (directory string) {
 		err = os.WriteFile(filepath.Join(directory, limitName), fmt.Append(nil, limitBytes), 0o600)
 	}
 	if err != nil {
-		t.Skipf("cannot create a memory cgroup: %v", err)
+		testtool.SkipOutsideCI(t, "cannot create a memory cgroup: %v", err)
 	}
 	return directory
 }
@@ -101,7 +102,7 @@ func mountDisk(t *testing.T, member *testcluster.Member, diskBytes int) {
 	member.Wipe()
 	require.NoError(t, os.MkdirAll(member.DataDirectory, 0o700))
 	if err := syscall.Mount("tmpfs", member.DataDirectory, "tmpfs", 0, fmt.Sprint("size=", diskBytes)); err != nil {
-		t.Skipf("cannot mount a small file system: %v", err)
+		testtool.SkipOutsideCI(t, "cannot mount a small file system: %v", err)
 	}
 	t.Cleanup(func() {
 		defer func() { require.NoError(t, syscall.Unmount(member.DataDirectory, syscall.MNT_DETACH)) }()

@@ -39,7 +39,7 @@ func formatCoreFlags(t *testing.T) (flags []string) {
 func TestBedMeasuresMemberAndCleansUp(t *testing.T) {
 	t.Parallel()
 	if output, err := exec.Command("unshare", "--net", "--mount", "ip", "link", "add", "type", "veth").CombinedOutput(); err != nil {
-		t.Skipf("the test bed needs root, unshare and ip: %v: %s", err, output)
+		testtool.SkipOutsideCI(t, "the test bed needs root, unshare and ip: %v: %s", err, output)
 	}
 	executable, directory, outputDirectory := filepath.Join(t.TempDir(), "testbed"), t.TempDir(), t.TempDir()
 	require.NoError(t, runProgram(t.Context(), "go", "build", "-buildvcs=false", "-o", executable, "."))
@@ -148,7 +148,7 @@ func TestCongestionCommandMeasuresCappedCluster(t *testing.T) {
 	t.Parallel()
 	if output, err := exec.Command("unshare", "--net", "--mount", "sh", "-ec",
 		"ip link add type bridge; tc qdisc add dev lo root tbf rate 1mbit burst 9k latency 9ms").CombinedOutput(); err != nil {
-		t.Skipf("the test bed needs root, unshare, ip and tc: %v: %s", err, output)
+		testtool.SkipOutsideCI(t, "the test bed needs root, unshare, ip and tc: %v: %s", err, output)
 	}
 	executable, outputDirectory := filepath.Join(t.TempDir(), "testbed"), t.TempDir()
 	require.NoError(t, runProgram(t.Context(), "go", "build", "-buildvcs=false", "-o", executable, "."))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -25,20 +26,23 @@ func TestToolsNameObjectThatStaysUnreadable(t *testing.T) {
 	} {
 		t.Run(key, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, command.DefaultSettings())
-			f.appendPuts(12)
-			if needsObject {
-				require.NoError(t, f.bucket.Put(t.Context(), key, nil))
-			}
-			f.failReads(key, objectstore.ErrInternal).readCount.Store(math.MinInt64)
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-			defer cancel()
-			_, openErr := f.Open(ctx, t.TempDir(), replay.Point{})
-			_, verifyErr := (&inspect.Bucket{Source: f.Source}).Verify(ctx, t.TempDir())
-			for _, err := range []error{openErr, verifyErr} {
-				assert.ErrorIs(t, err, retry.ErrUnreadable)
-				assert.ErrorContains(t, err, key)
-			}
+			// Simulated time, so that the timeout measures the backoff and not the machine.
+			synctest.Test(t, func(t *testing.T) {
+				f := newFixture(t, command.DefaultSettings())
+				f.appendPuts(12)
+				if needsObject {
+					require.NoError(t, f.bucket.Put(t.Context(), key, nil))
+				}
+				f.failReads(key, objectstore.ErrInternal).readCount.Store(math.MinInt64)
+				ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+				defer cancel()
+				_, openErr := f.Open(ctx, t.TempDir(), replay.Point{})
+				_, verifyErr := (&inspect.Bucket{Source: f.Source}).Verify(ctx, t.TempDir())
+				for _, err := range []error{openErr, verifyErr} {
+					assert.ErrorIs(t, err, retry.ErrUnreadable)
+					assert.ErrorContains(t, err, key)
+				}
+			})
 		})
 	}
 }

@@ -67,8 +67,8 @@ func BuildRelease(t testing.TB, release string) string {
 	root, err := findModuleRoot()
 	require.NoError(t, err)
 	commit := releaseCommits[release]
-	if err := exec.Command("git", "-C", root, "cat-file", "-e", commit+"^{commit}").Run(); err != nil && os.Getenv("CI") == "" {
-		t.Skipf("the git history lacks commit %s of release %s: %v", commit, release, err)
+	if err := exec.Command("git", "-C", root, "cat-file", "-e", commit+"^{commit}").Run(); err != nil {
+		SkipOutsideCI(t, "the git history lacks commit %s of release %s: %v", commit, release, err)
 	}
 	executable, err := buildRelease(root, release)
 	require.NoError(t, err)
