@@ -171,6 +171,8 @@ expect_no_violation mirror
 expect_no_violation mirror -DSECOND_BOUNDARY
 expect_no_violation mirror -DREAD
 expect_no_violation mirror -DSURVEY
+expect_no_violation mirror -DSTRAY
+expect_violation mirror BUG_DECIDE_UNCOMPARED_STRAY agreement -DSTRAY
 expect_violation mirror BUG_DECIDE_AT_HEAD freshRead -DREAD
 expect_violation mirror BUG_CLAIM_BOTH_IN_PARALLEL agreement
 expect_violation mirror BUG_COPY_OVERWRITES agreement

@@ -8,6 +8,7 @@
  * Each bucket may be emptied while it is dispensable, and may then join a later chain under a new marker. One member holds
  * a pin on position 0, which the collector may truncate. It serves one read, or surveys the log against a member record.
  * No rule refers to time. A lost marker never returns, so a decision whose later checks pass is modelled as one step.
+ * With STRAY, a late PUT of another cluster may take position 1 in the tail. Whoever reads it compares the head first.
  * With SECOND_BOUNDARY, only one bucket is emptied, which halves the states.
  *
  * Each "#ifdef BUG_..." drops one rule. check.sh expects a violation for each.
@@ -26,6 +27,7 @@
 #define NONE 255
 #define VACANT 0
 #define TOMBSTONE 3
+#define FOREIGN 4
 #define AT(b, p) ((b) * POSITIONS + (p))
 
 byte store[2 * POSITIONS];
@@ -35,6 +37,7 @@ byte chainMarker[2 * POSITIONS];
 byte survivor[POSITIONS] = NONE;  /* The register of each chain. */
 byte copiedEntry[POSITIONS];      /* What a member has read from the head, and will send to the tail. */
 byte checkpointCount;
+bool hasStray;
 
 byte history[POSITIONS];          /* Ghost variable: the first entry that any member decided. */
 byte committedCount;              /* Ghost variable: the length of the log that a client may have observed. */
@@ -66,6 +69,12 @@ hidden byte agreement, durability, freshRead, noFalseAlarm, cursor;
 #define CONFIRM_TAIL SHOWS_MARKER(HEAD, route[p])
 #else
 #define CONFIRM_TAIL (SHOWS_MARKER(TAIL, route[p]) && (SHOWS_MARKER(HEAD, route[p]) || SURVIVOR(p) == NONE))
+#endif
+/* A stray is no copy of the head's object, so a failover to the head could replace it. */
+#ifdef BUG_DECIDE_UNCOMPARED_STRAY
+#define IS_COMPARED true
+#else
+#define IS_COMPARED (store[AT(TAIL, p)] != FOREIGN || store[AT(HEAD, p)] == FOREIGN)
 #endif
 #define CREATE(condition, b, object) d_step { condition && store[AT(b, p)] == VACANT -> store[AT(b, p)] = object }
 #define CLAIM(condition, b) CREATE(condition, b, 1) :: CREATE(condition, b, 2)
@@ -105,11 +114,15 @@ end:
 #endif
 	:: d_step { IS_OPEN(p) && store[AT(HEAD, p)] != VACANT && copiedEntry[p] == VACANT -> copiedEntry[p] = store[AT(HEAD, p)] }
 	:: d_step { copiedEntry[p] != VACANT && store[AT(TAIL, p)] == VACANT -> store[AT(TAIL, p)] = copiedEntry[p]; copiedEntry[p] = VACANT }
+#ifdef STRAY
+	:: CREATE(p == 1 && !hasStray, TAIL, FOREIGN; hasStray = true)
+	:: CREATE(IS_OPEN(p) && hasStray && p == 1, HEAD, FOREIGN)
+#endif
 #ifdef BUG_COPY_OVERWRITES
 	:: d_step { copiedEntry[p] != VACANT && store[AT(TAIL, p)] != copiedEntry[p] -> store[AT(TAIL, p)] = copiedEntry[p] }
 #endif
 
-	:: d_step { IS_OPEN(p) && IS_ENTRY(store[AT(TAIL, p)]) && CONFIRM_TAIL -> decideEntry(store[AT(TAIL, p)]) }
+	:: d_step { IS_OPEN(p) && IS_ENTRY(store[AT(TAIL, p)]) && IS_COMPARED && CONFIRM_TAIL -> decideEntry(store[AT(TAIL, p)]) }
 	:: d_step { IS_OPEN(p) && SURVIVOR(p) != NONE && IS_ENTRY(store[AT(SURVIVOR(p), p)]) && CONFIRM_SURVIVOR -> decideEntry(store[AT(SURVIVOR(p), p)]) }
 #ifdef BUG_DECIDE_AT_HEAD
 	:: d_step { IS_OPEN(p) && IS_ENTRY(store[AT(HEAD, p)]) -> decideEntry(store[AT(HEAD, p)]) }
