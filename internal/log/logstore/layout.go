@@ -22,7 +22,7 @@ func Open(ctx context.Context, bucket retry.Store, identity cluster.Identity, op
 		if identity.Log.LastInitialSegment == cluster.AllSegments {
 			main = bucket // The target of a move has no cluster.json yet, and may need a survivor.
 		}
-		s.mirror = mirror.Start(ctx, mirror.Config{Options: options, Main: main, Identity: identity, OnContradiction: s.identity.setFailure})
+		s.mirror = mirror.Start(ctx, mirror.Config{Options: options, Main: main, Identity: identity, IsRetired: s.IsRetired, OnContradiction: s.identity.setFailure})
 		bucket.Store = s.mirror
 	}
 	s.space = &spaceMonitor{Store: bucket.Store, scheduler: bucket.Scheduler}
@@ -103,6 +103,17 @@ func (s *Store) ReadMirrorStatus(ctx context.Context) (status mirror.Status, err
 		})
 	}
 	return status, err
+}
+
+// ReadCommittedPosition returns the position that the object at key, a register of a mirrored log, shows as committed, or 0.
+func (s *Store) ReadCommittedPosition(ctx context.Context) (position uint64, key string, err error) {
+	if s.mirror != nil {
+		err = s.bucket.Do(ctx, cluster.IdentityKey, func(ctx context.Context) (err error) {
+			position, key, err = s.mirror.ReadCommittedPosition(ctx)
+			return err
+		})
+	}
+	return position, key, err
 }
 
 // WaitForLogBuckets returns nil once the end of a separate log is readable, and an *objectstore.ContradictionError if it is lost.

@@ -45,6 +45,8 @@ type Source struct {
 	// LogLoss is nil unless the log stores with the end of the log are emptied or unreachable. LogStore is then empty.
 	LogLoss error
 	Limits  Limits
+	// registerWitness precedes every listing.
+	registerWitness integrity.Witness
 }
 
 // OpenSource reads the cluster's identity, and finds the seal if the log has one. A separate log needs logOptions, and is usable until ctx ends.
@@ -72,6 +74,9 @@ func OpenSource(ctx context.Context, store objectstore.Store, clock objectstore.
 		logger.Warn("only checkpoints can be read", "error", err)
 		identity.Log = cluster.LogLayout{}
 		source.LogStore, source.LogLoss = logstore.New(bucket, identity), err
+	}
+	if source.registerWitness.Position, source.registerWitness.Key, err = source.LogStore.ReadCommittedPosition(ctx); err != nil {
+		return nil, err
 	}
 	return source, source.findSeal(ctx)
 }
@@ -109,7 +114,7 @@ func (s *Source) ReadEntry(ctx context.Context, position uint64) (entry logforma
 	return object.Entry, object.Kind == logstore.KindEntry, err
 }
 
-// FindWitness returns the highest position that witnesses, member records or the
+// FindWitness returns the highest position that witnesses, member records, a register or the
 // last entry among positions, which are in ascending order, show as committed.
 func (s *Source) FindWitness(ctx context.Context, witnesses []integrity.Witness, records []registry.Record, positions []uint64) (integrity.Witness, error) {
 	var lastEntry integrity.Witness
@@ -138,7 +143,7 @@ func (s *Source) FindWitness(ctx context.Context, witnesses []integrity.Witness,
 		readErr = cmp.Or(readErr, err)
 		return isValid
 	})
-	highest := slices.MaxFunc(slices.Concat([]integrity.Witness{lastEntry}, witnesses, []integrity.Witness{record}), func(a, b integrity.Witness) int { return cmp.Compare(a.Position, b.Position) })
+	highest := slices.MaxFunc(slices.Concat([]integrity.Witness{lastEntry}, witnesses, []integrity.Witness{record, s.registerWitness}), func(a, b integrity.Witness) int { return cmp.Compare(a.Position, b.Position) })
 	if lacksPredecessor {
 		hole, err := s.findSuspectHole(ctx, highest.Position, positions)
 		return cmp.Or(hole, highest), cmp.Or(readErr, err)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,9 @@ const (
 	registerPrefix = "survivors/"
 	// The register replaces a check of the head that is later than the tail's by minHeadDelay, plus latencyFactor times the tail's latency.
 	minHeadDelay = 50 * time.Millisecond
+
+	// wholeChain is the MirroredEnd of a closed chain that is committed.
+	wholeChain = math.MaxUint64
 
 	// These index chain.links.
 	headIndex, tailIndex = 0, 1
@@ -55,6 +59,8 @@ type chain struct {
 	// pendingRequests use both buckets, and are cancelled once there is a survivor.
 	pendingRequests []*context.CancelFunc
 	usedAt          time.Duration
+	// isDispensable is set once a member has found the chain both unavailable and dispensable.
+	isDispensable atomic.Bool
 	// hasLaterEntries is set once a later chain is known to have an entry. isReportedMissing and lacksCopies are set by a command's first warning.
 	hasLaterEntries, isReportedMissing, lacksCopies atomic.Bool
 }

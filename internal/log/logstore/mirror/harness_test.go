@@ -33,6 +33,8 @@ type fixture struct {
 	main     *simstore.Bucket
 	buckets  map[string]*simstore.Bucket
 	members  []*process
+	// The log is truncated through retiredPosition, and has two checkpoints at checkpointedPosition.
+	retiredPosition, checkpointedPosition uint64
 }
 
 type process struct {
@@ -78,10 +80,12 @@ func (f *fixture) startProcessOn(tasks scheduler.Scheduler, role Role) *process 
 	p.Store = Start(f.ctx, Config{
 		Options: Options{
 			Role: role, CountMembers: func() int { return len(f.members) },
-			OpenBucket: func(_ context.Context, url string) (Bucket, error) { return p.clients[url], nil },
+			HasTwoCheckpointsFrom: func(_ context.Context, position uint64) (bool, error) { return position <= f.checkpointedPosition, nil },
+			OpenBucket:            func(_ context.Context, url string) (Bucket, error) { return p.clients[url], nil },
 		},
-		Main:     retry.Store{Scheduler: tasks, Store: p.mainClient, Clock: p.mainClient, Logger: slog.New(slog.DiscardHandler)},
-		Identity: f.identity, OnContradiction: func(contradiction *objectstore.ContradictionError) { p.contradiction = contradiction },
+		Main:      retry.Store{Scheduler: tasks, Store: p.mainClient, Clock: p.mainClient, Logger: slog.New(slog.DiscardHandler)},
+		IsRetired: func(_ context.Context, position uint64) (bool, error) { return position <= f.retiredPosition, nil },
+		Identity:  f.identity, OnContradiction: func(contradiction *objectstore.ContradictionError) { p.contradiction = contradiction },
 	})
 	if role == RoleMember {
 		f.members = append(f.members, p)

@@ -99,7 +99,7 @@ func (c *chain) listUnavailable(ctx context.Context, afterKey string, limit int,
 		if err != nil {
 			return nil, nil, err
 		}
-		isRead, err := c.readFormerMirror(ctx, true, newListRequest(afterKey, limit, &page))
+		isRead, err := c.readFormerMirror(ctx, newListRequest(afterKey, limit, &page))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -138,8 +138,12 @@ func (c *chain) listEntries(ctx context.Context, afterKey string, limit int) (ob
 		return false, err
 	}, func(ctx context.Context, sole link) error { return sole.sendUnlessLost(ctx, list) })
 	if endKey := logformat.FormatKey(c.getMirroredEnd()); err == nil && c.store.config.Role != RoleMember && c.getMirroredEnd() != 0 && afterKey < endKey {
+		// The outage of that bucket is the usual reason for the survivor. A GET confirms the end of each scan, and fails at a lost entry.
+		if err := c.waitForFirstCheck(ctx, c.getFormerMirror()); err != nil || !c.getFormerMirror().isReadable() {
+			return objects, err
+		}
 		var copies []objectstore.ObjectInfo
-		_, err = c.readFormerMirror(ctx, false, newListRequest(afterKey, limit, &copies))
+		_, err = c.readFormerMirror(ctx, newListRequest(afterKey, limit, &copies))
 		objects = mergePages(objects, slices.DeleteFunc(copies, func(object objectstore.ObjectInfo) bool { return object.Key >= endKey }), limit)
 	}
 	return objects, err

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,18 +92,69 @@ func (c *chain) waitForFirstCheck(ctx context.Context, l link) error {
 	return nil
 }
 
-// readFormerMirror sends a read to the bucket that is not the survivor. Its entries count only below getMirroredEnd. isRead is
-// false if that bucket is lost or lacks the entry, and in its outage unless isRequired: the survivor has then not answered either.
-func (c *chain) readFormerMirror(ctx context.Context, isRequired bool, read request) (isRead bool, err error) {
-	s, former := c.store, c.getHead()
-	if c.getSole().bucket == former.bucket {
-		former = c.getTail()
+// getFormerMirror returns the bucket that is not the survivor. Its entries count only below getMirroredEnd.
+func (c *chain) getFormerMirror() link {
+	if c.getSole().bucket == c.getHead().bucket {
+		return c.getTail()
 	}
+	return c.getHead()
+}
+
+// readLostEntry follows the survivor's 404 for a position that the register shows as committed. Unless it may have been removed, that
+// is no vacancy. A member takes an entry that both buckets lack for unreadable. A command has the register as a witness of the gap.
+func (c *chain) readLostEntry(ctx context.Context, position uint64, read request) error {
+	s, errMissing := c.store, fmt.Errorf("%s: %w", logformat.FormatKey(position), objectstore.ErrNotFound)
+	if identity := s.config.Identity; identity.IsSeeded && position <= identity.GetFirstPosition() {
+		return errMissing // The seed's own position has no entry.
+	}
+	if isRetired, err := s.config.IsRetired(ctx, position); err != nil || isRetired {
+		return cmp.Or(err, errMissing)
+	}
+	if isDispensable, err := s.IsDispensable(ctx, position); err != nil || isDispensable {
+		return cmp.Or(err, errMissing)
+	}
+	isRead, err := c.readFormerMirror(ctx, read)
+	if isRead || s.config.Role != RoleMember && err != nil {
+		return err
+	} else if s.config.Role != RoleMember {
+		return errMissing
+	}
+	return fmt.Errorf("%w: log store %s has lost %s, and %s does not return it", objectstore.ErrInternal, c.getSole().url, logformat.FormatKey(position), c.getFormerMirror().url)
+}
+
+// ReadCommittedPosition makes one attempt to find the register that shows the highest position as committed. It may return 0.
+func (s *Store) ReadCommittedPosition(ctx context.Context) (position uint64, registerKey string, err error) {
+	if err := s.loadRoutes(ctx); err != nil {
+		return 0, "", err
+	}
+	// A chain begins only once the log has reached the one before.
+	chains := []*chain{s.getLastChain()}
+	if firstSegment := chains[0].FirstSegment; firstSegment > 0 {
+		previous, err := s.findChain(ctx, firstSegment-1)
+		if err != nil {
+			return 0, "", err
+		}
+		chains = append(chains, previous)
+	}
+	for _, c := range chains {
+		if err := c.readRegister(ctx); err != nil {
+			return 0, "", err
+		}
+		if end := c.getMirroredEnd(); end != wholeChain && end > position+1 {
+			position, registerKey = end-1, c.formatRegisterKey()
+		}
+	}
+	return position, registerKey, nil
+}
+
+// readFormerMirror sends a read to getFormerMirror. isRead is false if that bucket is lost or lacks the entry. Its outage is an error, unless the operator accepts a gap.
+func (c *chain) readFormerMirror(ctx context.Context, read request) (isRead bool, err error) {
+	s, former := c.store, c.getFormerMirror()
 	if err := c.waitForFirstCheck(ctx, former); err != nil {
 		return false, err
 	}
 	switch {
-	case former.isLost() || !isRequired && !former.isReadable() || s.config.SkipsUnreachable && former.hasLongOutage():
+	case former.isLost() || s.config.SkipsUnreachable && former.hasLongOutage():
 		return false, nil
 	case !former.isReadable():
 		cause := fmt.Errorf("%w have stopped answering", errUnavailable)
@@ -142,6 +194,16 @@ func (s *Store) IsDispensable(ctx context.Context, position uint64) (bool, error
 		return false, err
 	}
 	return s.config.HasTwoCheckpointsFrom(ctx, (lastSegment+1)*s.config.Identity.SegmentSize)
+}
+
+// findDispensableChains sets chain.isDispensable.
+func (s *Store) findDispensableChains() {
+	for _, c := range s.listWatchedChains() {
+		if !c.isDispensable.Load() && c.isClosed() && !slices.ContainsFunc(c.listActiveLinks(), link.isReadable) {
+			isDispensable, _ := s.IsDispensable(s.ctx, c.FirstSegment*s.config.Identity.SegmentSize) // The next call repeats it.
+			c.isDispensable.Store(isDispensable)
+		}
+	}
 }
 
 // hasEntriesFrom reports whether the log has an object in segment or a later one.

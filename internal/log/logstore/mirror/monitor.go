@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -45,6 +44,7 @@ func (s *Store) startMonitor() {
 		s.repeatTask(reportPollInterval, s.newReporter())
 		s.repeatTask(pollInterval, func() { _ = s.main.Do(s.ctx, cluster.IdentityKey, s.readLayout) })
 		s.repeatTask(checkInterval, s.newChainProposer())
+		s.repeatTask(checkInterval, s.findDispensableChains)
 	}
 }
 
@@ -213,7 +213,7 @@ func (c *chain) findCommittedEnd() uint64 {
 	if c.isClosed() && (s.nextPosition.Load() == 0 || slices.Contains(s.listOpenChains(), c)) {
 		// This member may be replaying a chain that the others have left.
 		if isDispensable, _ := s.IsDispensable(s.ctx, c.FirstSegment*s.config.Identity.SegmentSize); isDispensable { // It fails only once s.ctx has ended.
-			return math.MaxUint64
+			return wholeChain
 		}
 	}
 	return s.nextPosition.Load()

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -125,6 +127,18 @@ func TestLostEarlierChainIsUnreadableAndNeverVacant(t *testing.T) {
 		}
 		_, err = p.List(f.ctx, logformat.KeyPrefix, 0)
 		assert.ErrorIs(t, err, objectstore.ErrInternal, "without later entries, the log would seem empty")
+	})
+}
+
+func TestMemberDoesNotRetryEntriesOfLostDispensableChain(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p, boundary := failOverAndRecover(f)
+		f.emptyBucket(tailURL)
+		for _, f.checkpointedPosition = range []uint64{boundary - 1, boundary} {
+			f.sleep(2 * time.Second)
+			_, err := p.Get(f.ctx, logformat.FormatKey(3))
+			assert.Equal(t, f.checkpointedPosition == boundary, errors.Is(err, retry.ErrUnreadable), err)
+		}
 	})
 }
 

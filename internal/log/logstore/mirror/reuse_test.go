@@ -280,16 +280,30 @@ func TestSurvivorThatLostEntriesHasNoVacancy(t *testing.T) {
 			f.sleep(3 * time.Second)
 			require.Equal(t, []string{survivorURL}, p.GetStatus().ActiveURLs)
 			assert.ErrorIs(t, p.Create(f.ctx, firstKey, []byte("late")), objectstore.ErrExists)
+			reader := f.startProcess(RoleReader)
+			for _, process := range []*process{p, reader} {
+				_, err := process.Get(f.ctx, firstKey)
+				assert.False(t, isAnswer(err), err)
+			}
+			committed, _, err := reader.ReadCommittedPosition(f.ctx)
+			require.NoError(t, err)
+			assert.Equal(t, uint64(3), committed)
 
 			f.buckets[failedURL].Outage = simstore.OutageNone
 			f.sleep(time.Second)
-			reader := f.startProcess(RoleReader)
 			assert.Equal(t, listRange(1, 3), f.listPositions(reader, 0, 0))
 			for _, process := range []*process{p, reader} {
 				body, err := process.Get(f.ctx, firstKey)
 				require.NoError(t, err)
 				assert.Equal(t, firstKey, string(body))
 			}
+
+			f.buckets[failedURL].Remove(firstKey)
+			_, err = p.Get(f.ctx, firstKey)
+			assert.ErrorIs(t, err, objectstore.ErrInternal)
+			f.retiredPosition = 1
+			_, err = p.Get(f.ctx, firstKey)
+			assert.ErrorIs(t, err, objectstore.ErrNotFound)
 		})
 	}
 }

@@ -77,6 +77,8 @@ type Config struct {
 	// Main is the cluster's own prefix.
 	Main     retry.Store
 	Identity cluster.Identity
+	// IsRetired reports whether position may have been truncated.
+	IsRetired func(ctx context.Context, position uint64) (bool, error)
 	// OnContradiction is told that the end of the log is lost, or that its routes have changed. It does not block.
 	OnContradiction func(*objectstore.ContradictionError)
 }
@@ -176,9 +178,15 @@ func (s *Store) readObject(ctx context.Context, key string, read request) error 
 		return err
 	}
 	err = c.readEntry(ctx, key, read)
+	if errors.Is(err, objectstore.ErrNotFound) && position < c.getMirroredEnd() {
+		return c.readLostEntry(ctx, position, read)
+	}
+	if errors.Is(err, errOmitted) && c.isDispensable.Load() {
+		return fmt.Errorf("%w: %w", retry.ErrUnreadable, err) // Further attempts would only delay the restore.
+	}
 	isUnavailable := errors.Is(err, errUnavailable) && s.config.Role != RoleMember
-	if (isUnavailable || errors.Is(err, objectstore.ErrNotFound)) && position < c.getMirroredEnd() {
-		if isRead, copyErr := c.readFormerMirror(ctx, isUnavailable, read); isRead || copyErr != nil {
+	if isUnavailable && position < c.getMirroredEnd() {
+		if isRead, copyErr := c.readFormerMirror(ctx, read); isRead || copyErr != nil {
 			return copyErr
 		}
 	}
