@@ -2,13 +2,18 @@ package leases_test
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"io"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +25,7 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/workload"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 const (
@@ -31,10 +37,22 @@ var (
 	benchmarkLeaseCount  = flag.Int("leases", 400_000, "number of leases in the benchmarks, each with one key")
 	benchmarkClientCount = flag.Int("clients", 400, "number of stock clients that share the leases")
 	benchmarkMemberCount = flag.Int("members", 3, "number of members in the benchmarks")
+	benchmarkMemberCPUs  = flag.String("member-cpus", "", "CPU list of taskset that the members of the benchmarks share")
+	benchmarkExecutable  = flag.String("executable", "", "tailrace binary for -member-cpus, instead of this build")
 )
 
 func startBenchmarkCluster(b *testing.B) *testcluster.Cluster {
-	cluster := startCluster(b, testcluster.Options{MemberCount: *benchmarkMemberCount, ServeFlags: []string{"--enable-pprof", "--cache-mib", "1024", "--memory-mib", "4096"}})
+	options := testcluster.Options{MemberCount: *benchmarkMemberCount, ServeFlags: []string{"--enable-pprof", "--cache-mib", "1024", "--memory-mib", "4096"}}
+	if *benchmarkMemberCPUs != "" {
+		executable := *benchmarkExecutable
+		if executable == "" {
+			executable = testtool.BuildTailrace(b)
+		}
+		options.ReleaseExecutable = filepath.Join(b.TempDir(), "tailrace")
+		script := fmt.Sprintf("#!/bin/sh\nexec taskset -c '%s' '%s' \"$@\"\n", *benchmarkMemberCPUs, executable)
+		require.NoError(b, os.WriteFile(options.ReleaseExecutable, []byte(script), 0o700))
+	}
+	cluster := startCluster(b, options)
 	cluster.Store.UpdateFaults(b, func(faults *devstore.Faults) { faults.Placement = devstore.PlacementBefore })
 	b.Log("members:", cluster.Endpoints())
 	return cluster
@@ -121,6 +139,38 @@ func BenchmarkOutage(b *testing.B) {
 		b.Logf("write p99 in ms, for each second from %.0f s after the outage: %v", later.MeasurementStart.Sub(healedAt).Seconds(), listWriteP99s(later))
 		b.ReportMetric(float64(held.countClosed()), "given-up")
 		b.ReportMetric(float64(len(held)-countKeys(b.Context(), b, clients[0])), "expired")
+	}
+}
+
+// BenchmarkGrantBurst grants the leases from 4,000 callers, and times their first renewals, for which clientv3 waits 5 s.
+func BenchmarkGrantBurst(b *testing.B) {
+	for b.Loop() {
+		clients, start := newClients(startBenchmarkCluster(b), *benchmarkClientCount), time.Now()
+		delays := make([]time.Duration, *benchmarkLeaseCount)
+		var closedCount atomic.Int64
+		var firstResponses sync.WaitGroup
+		runConcurrently(b, len(delays), 4000, func(index int) error {
+			client := clients[index%len(clients)]
+			id, err := grantWithKey(b.Context(), client, benchmarkTTL)
+			if err != nil {
+				return err
+			}
+			sentAt := time.Now()
+			responses, err := client.KeepAlive(context.Background(), id)
+			firstResponses.Go(func() {
+				if <-responses == nil {
+					closedCount.Add(1)
+				}
+				delays[index] = time.Since(sentAt)
+			})
+			return err
+		})
+		b.ReportMetric(time.Since(start).Seconds(), "grants-s")
+		firstResponses.Wait()
+		slices.Sort(delays)
+		b.ReportMetric(delays[len(delays)*99/100].Seconds(), "first-response-p99-s")
+		b.ReportMetric(delays[len(delays)-1].Seconds(), "first-response-max-s")
+		b.ReportMetric(float64(closedCount.Load()), "given-up")
 	}
 }
 
