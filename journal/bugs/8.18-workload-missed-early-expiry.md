@@ -26,6 +26,8 @@ None. A deletion that itself arrives after the TTL cannot show an early expiry.
 
 `TestSlowRequestDoesNotHideEarlyExpiry` in `internal/dev/workload`.
 
+It failed on a loaded machine, because its slow put slept under the mutex of the fake store. If that put arrived before the watch had sent any of the other deletions, none arrived within the TTL. The put now sleeps before it takes the mutex.
+
 ## Testers' runs
 
 Each line is from one independent tester (a model), in order, and describes the code that it had.

@@ -70,7 +70,8 @@ func startFakeCluster(t *testing.T, memberCount int, defect defect, options ...g
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		member := &fakeMember{fakeStore: store}
-		member.server = grpc.NewServer(append(options, grpc.UnaryInterceptor(member.interceptRequest))...)
+		// It is the last interceptor, so that one in options can delay a request without holding the mutex.
+		member.server = grpc.NewServer(append(options, grpc.ChainUnaryInterceptor(member.interceptRequest))...)
 		pb.RegisterKVServer(member.server, member)
 		pb.RegisterWatchServer(member.server, member)
 		pb.RegisterLeaseServer(member.server, member)
