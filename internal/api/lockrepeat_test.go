@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,9 +14,9 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/api/lock"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -43,11 +44,71 @@ func TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey(t *testing.T) {
 	ctx := metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID())
 	require.NoError(t, <-f.startLock(ctx, 2))
 	testassert.RequireOK(f.backend.applyCommands(command.Command{Alarm: &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}))(t)
-	err := <-f.startLock(ctx, 2)
-	require.Contains(t, []codes.Code{codes.OK, codes.Unavailable}, status.Code(err))
+	require.NoError(t, <-f.startLock(ctx, 2))
 	require.EqualValues(t, 1, f.countKeys("lock/2"))
 	require.ErrorIs(t, <-f.startLock(metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID()), 3), rpctypes.ErrGRPCNoSpace)
-	assert.NoError(knownbug.ExpectFailure(t, "2.26"), err)
+}
+
+// joinWithoutSpace returns the first attempt of a call for lock/2 and its request ID, and raises NOSPACE.
+func (f lockFixture) joinWithoutSpace() (first *lock.Candidacy, requestID string) {
+	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureVersion)))(f.t)
+	requestID, put := f.newAttemptID(), &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
+	first = testassert.RequireOK(f.server.locks.JoinSharedCandidate(f.t.Context(), put, requestID, lock.Attempts{}))(f.t)
+	testassert.RequireOK(f.backend.applyCommands(command.Command{Alarm: &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}))(f.t)
+	return first, requestID
+}
+
+func startLockOnMember(ctx context.Context, member *Server, requestID string) <-chan error {
+	ctx = metadata.NewIncomingContext(ctx, metadata.Pairs(requestIDKey, requestID))
+	return runAsync(func() error {
+		return getError(member.newLockService().Lock(ctx, &concurrencypb.LockRequest{Name: []byte("lock"), Lease: 2}))
+	})
+}
+
+func TestRepetitionWithoutSpaceKeepsTheKeyOnlyOnceItIsTheOwner(t *testing.T) {
+	for _, event := range []string{"release", "cancellation", "withdrawal"} {
+		t.Run(event, func(t *testing.T) {
+			f := startLockFixture(t)
+			first, requestID := f.joinWithoutSpace()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			isJoinRefused := make(chan struct{})
+			signalRefusal := sync.OnceFunc(func() { close(isJoinRefused) })
+			repetition := startLockOnMember(ctx, f.newMember(interceptingBackend{f.backend, func(proposal command.Command) {
+				if proposal.Withdrawal != nil {
+					signalRefusal()
+				}
+			}}), requestID)
+			<-isJoinRefused
+			switch event {
+			case "release":
+				f.unlockKey("lock/1")
+				require.NoError(t, <-repetition)
+				first.WithdrawCandidate()
+			case "cancellation":
+				cancel()
+				require.ErrorIs(t, <-repetition, context.Canceled)
+				first.WithdrawCandidate()
+			case "withdrawal":
+				first.WithdrawCandidate()
+				require.ErrorIs(t, <-repetition, newProvisionalRefusal(rpctypes.ErrGRPCNoSpace))
+			}
+			require.Equal(t, event == "release", f.countKeys("lock/2") == 1)
+		})
+	}
+}
+
+func TestRepetitionWithoutSpaceNeedsANewKeyIfTheOwnerIsWithdrawnFirst(t *testing.T) {
+	f := startLockFixture(t)
+	f.unlockKey("lock/1")
+	first, requestID := f.joinWithoutSpace()
+	member := f.newMember(interceptingBackend{f.backend, func(proposal command.Command) {
+		if proposal.Withdrawal != nil && proposal.Withdrawal.Version == command.PinnedVersion {
+			first.WithdrawCandidate()
+		}
+	}})
+	require.ErrorIs(t, <-startLockOnMember(t.Context(), member, requestID), newProvisionalRefusal(rpctypes.ErrGRPCNoSpace))
+	require.Zero(t, f.countKeys("lock/2"))
 }
 
 func TestRepeatedLockWithoutSpaceReportsTheOutcomeOfItsLastKey(t *testing.T) {

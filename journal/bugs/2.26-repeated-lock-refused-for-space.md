@@ -1,6 +1,6 @@
 # 2.26 A repeated Lock was refused for space while it owned the lock
 
-Status: partly fixed; an attempt at the rest failed
+Status: fixed from feature version 5
 
 ## Found by
 
@@ -18,7 +18,7 @@ Each attempt keeps the key by a put of its own, which quotas and NOSPACE refuse.
 
 While the key exists, the repetition gets `Unavailable` with the key's name, which is an unknown outcome and no refusal. A repetition succeeds once there is space.
 
-It still does not get the key at once. Without its own put, an attempt could return a key that a concurrent one then withdraws. Puts that bypass the quotas would let repetitions add history without a bound.
+Below feature version 5 it does not get the key at once. Without its own put, an attempt could return a key that a concurrent one then withdraws. Puts that bypass the quotas would let repetitions add history without a bound.
 
 If the key is gone, the attempt consults its recorded outcome, as one with space does. So a released call gets `AlreadyExists`.
 If the key was abandoned and another attempt has created the next one, that one decides. Before, such a repetition got `ResourceExhausted` even while the next key owned the lock.
@@ -30,13 +30,18 @@ An independent tester (a model) got two holders from it. An attempt waited at fe
 The paused member resumed, still saw version 2, and deleted the key by a Txn that compares the mod revision, which only a put changes. The next waiter got the lock while the first lease was alive.
 The change was undone.
 
+## Second attempt
+
+That change is back, from feature version 5. A member of release 0.3 cannot apply that version, and no later release serves at version 2, so nothing deletes a key by its mod revision any more.
+A repetition that fails after it has pinned the key leaves it until its lease ends, as a lost response does. It was not run on member processes again.
+
 ## Cost
 
 One local read after such a refusal, and up to two commands if the key is gone.
 
 ## Test
 
-`TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey` in `internal/api`. Its demand for success is an expected failure.
+`TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey`, `TestRepetitionWithoutSpaceKeepsTheKeyOnlyOnceItIsTheOwner` and `TestRepetitionWithoutSpaceNeedsANewKeyIfTheOwnerIsWithdrawnFirst` in `internal/api`.
 `TestRepeatedLockWithoutSpaceReportsTheOutcomeOfItsLastKey` covers released and abandoned keys.
 
 ## Testers' runs

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -75,6 +76,14 @@ func (s *Service) JoinSharedCandidate(ctx context.Context, put *pb.PutRequest, c
 			return call, nil
 		} else if !errors.Is(err, ErrSessionExpired) {
 			creation.WithdrawCandidate()
+			// Below this version, a member of release 0.3 may still delete a key whose mod revision is unchanged.
+			if creation.isRefusedForSpace(err) && s.config.State.Settings().FeatureVersion >= command.FeatureOperator {
+				if pinErr := call.pinOwner(); pinErr == nil {
+					return call, nil
+				} else if !errors.Is(pinErr, ErrSessionExpired) {
+					return nil, pinErr
+				}
+			}
 			if err = creation.convertJoinError(err); err != nil {
 				return nil, err
 			}
@@ -138,6 +147,29 @@ func (c *Candidacy) withdrawAbandonedJoins(attempts Attempts) {
 
 func (c *Candidacy) isRefusedForSpace(err error) bool {
 	return status.Code(err) == codes.ResourceExhausted && !isTransient(err) || c.service.config.Server.IsProvisionalRefusal(err)
+}
+
+// pinOwner replaces a join that has no space. It waits until the key is the owner, and then keeps every withdrawal from
+// deleting it. That cannot be undone, so a waiter relies on the other attempts. It returns ErrSessionExpired if they delete the key first.
+func (c *Candidacy) pinOwner() error {
+	waitForOwnership := func() error {
+		name := c.key[:bytes.LastIndexByte(c.key, '/')]
+		_, _, err := c.service.waitForOwnership(c.callCtx, getCandidateRange(name), candidate{c.createRevision, string(c.key)})
+		return err
+	}
+	err := waitForOwnership()
+	if err == nil {
+		err = checkResponseMargin(c.callCtx)
+	}
+	if err != nil {
+		c.withdrawUnknownPuts(c.abandonedIDs)
+		return err
+	}
+	c.version = command.PinnedVersion
+	if err := c.runDetached(c.proposeWithdrawal); err != nil {
+		return err
+	}
+	return waitForOwnership()
 }
 
 // convertJoinError reports a lack of space as an unknown outcome while another attempt keeps the key of the creation c.

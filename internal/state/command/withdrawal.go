@@ -11,6 +11,9 @@ type Withdrawal struct {
 	Version        int64
 }
 
+// PinnedVersion is the Version of no put. Once it is withdrawn, the withdrawn versions never equal the key's, so no Withdrawal deletes the key.
+const PinnedVersion = 0
+
 func (c *Withdrawal) encode(w *codec.Writer) {
 	w.WriteBytes(c.Key)
 	w.WriteInt(c.CreateRevision)
