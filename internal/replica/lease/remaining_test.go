@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // requireRemainingTime requires m to promise at most the time until end for a lease, and at most tolerance less.
@@ -98,6 +99,23 @@ func TestLeaseClockBoundsTheRemainingTimeBesideThePreviousRelease(t *testing.T) 
 			c.sleep(40 * time.Second)
 			c.replaceMember(1)
 			c.requireRemainingTime(c.members[1], 1, ttl, 200*time.Second)
+		}
+	})
+}
+
+// The renewer ignores the queries, as if each answer came too late, but no record says so.
+func TestLeaseClockBoundsTheRemainingTimeWithoutAnswers(t *testing.T) {
+	const ttl = 1000 * time.Second
+	expected := knownbug.ExpectFailure(t, "11.10")
+	runCluster(t, 2, func(c *cluster) {
+		c.renewerRank, c.members[1].isPreviousRelease = 1, true
+		c.grantLeases(1, int64(ttl.Seconds()))
+		for c.sim.Now() < ttl-time.Minute {
+			c.members[0].process.Kill()
+			c.sleep(40 * time.Second)
+			c.replaceMember(0)
+			c.sleep(ageAnswerTimeout)
+			assert.LessOrEqual(expected, c.members[0].GetRemainingTime(1), ttl-c.sim.Now()+expiryMargin)
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // killMembers leaves the cluster without a member for downtime.
@@ -157,6 +158,19 @@ func TestRepeatedRestartsDoNotPreventExpiry(t *testing.T) {
 			assert.LessOrEqual(t, c.sim.Now(), test.latest, "%+v", test)
 		})
 	}
+}
+
+func TestCrashLoopAddsOnlyTheReconnectPeriod(t *testing.T) {
+	const ttl, uptime = 5 * time.Minute, 15 * time.Second
+	expected := knownbug.ExpectFailure(t, "3.9")
+	runCluster(t, 1, func(c *cluster) {
+		c.grantLeases(1, int64(ttl.Seconds()))
+		for c.machine.LeaseCount() > 0 && c.sim.Now() < time.Hour {
+			c.replaceMember(0)
+			c.sleep(uptime)
+		}
+		assert.LessOrEqual(expected, c.sim.Now(), ttl+DefaultReconnectPeriod+uptime)
+	})
 }
 
 func TestRollingRestartResetsNoLongTTL(t *testing.T) {
