@@ -93,3 +93,25 @@ A further build kept the streams until a stall was three times the commit latenc
 One run closed 719 channels, and two did not finish their grants, so it was not adopted.
 
 Each repeat still costs a read and a response, because clients may count responses. A stream with more than 4,096 due leases can still need a command for each repeat.
+
+## A window of grants
+
+Pacing began only at 2,048 slow renewals, and ended at once, so the rate of grants swung between 50 a second and no limit. An independent review (a model) proposed two designs, and a throwaway build had both:
+
+- **Window.** A grant keeps a slot until its first renewal is answered, or for 0.5 s. The number of slots halves when a first renewal takes 0.7 s, and grows by 3% in each 100 ms while they are fast.
+- **Barrier.** The first renewal is answered after a read barrier, with the TTL that the grant has left. No member applies it.
+
+`BenchmarkGrantBurst -leases 250000 -clients 250` grants for a minute, on a 32-core AMD EPYC that other work shared. Three runs at a time had two cores each.
+With two cores for the three members and four for the clients and the store, the earlier pacing closed no channel, and its slowest first response took 2.2 s. So the cases are harder:
+
+| Build | Members on one core, clients and store on another: closed channels | First response p99, s | Granted, thousands | All on two cores: closed channels |
+|---|---|---|---|---|
+| Pacing | 2,824, 1,075, 42 | 5.7, 5.2, 3.8 | 111, 107, 103 | 0, 0 |
+| Barrier | 1,534, 323, 0 | 5.5, 4.9, 3.3 | 93, 92, 113 | 0, 3 |
+| **Window** | 2, 0, 0 | 3.4, 2.3, 2.4 | 105, 114, 126 | 189, 0 |
+
+The barrier saves little, because the wait is for the same processors. It would also answer without renewing, and needs its own check of permissions.
+
+The kept window has no limit until a first renewal is slow, so that a load of leases that are never renewed keeps its speed, and it allows for a slow store.
+While the hypervisor took about a quarter of the processors' time, it closed 333 and 74 channels on one core, against 0 and 84 for the throwaway window and 1,914 and 1,142 for pacing. Three runs of it alone closed 2, 595 and 155.
+It granted 28,000-48,000 leases there, against 66,000 for pacing. These runs preceded the cap of 2.5 s on the allowance for a slow store.

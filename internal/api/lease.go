@@ -26,7 +26,7 @@ func newLeaseService(s *Server) *leaseService { return &leaseService{Server: s} 
 
 func (s *Server) startRenewalQueue() {
 	renewals := &renewalQueue{server: s, busyStreams: map[*renewalStream]struct{}{}, leaderStreams: map[*renewalStream]struct{}{}}
-	s.renewals = renewals
+	s.renewals, renewals.grants.gates = renewals, s.admission
 	s.backend.Leases().SetRenewalPath(s.listener.renewalPath)
 	s.tasks.Go(func() { renewals.runStallMonitor(s.drainCtx) })
 }
@@ -35,12 +35,12 @@ func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantReq
 	if err := command.ValidateLeaseGrant(request); err != nil {
 		return nil, err
 	}
-	if err := s.waitForAdmission(ctx, admission.Demand{admission.Grants: admission.GrantCost}); err != nil {
+	if err := s.waitForAdmission(ctx, admission.Demand{admission.Grants: 1}); err != nil {
 		return nil, err
 	}
 	start := time.Now()
 	response, err := proposeRequest[*pb.LeaseGrantResponse](ctx, s.Server, command.Command{LeaseGrant: request})
-	if err != nil {
+	if s.renewals.grants.finishGrant(response.GetID()); err != nil {
 		return nil, err
 	}
 	s.backend.Leases().ObserveGrant(response.ID, budget.GetClient(ctx).Span)

@@ -178,23 +178,78 @@ func TestGrantsArePacedOnlyDuringABacklogOfRenewals(t *testing.T) {
 		defer queue.mutex.Unlock()
 		queue.proposedCount, queue.latency = proposedCount, latency
 	}
-	// The cost exceeds any burst of the limited gate. It is small, because it becomes a debt if it passes just as the limit starts.
-	isPaced := func() bool {
-		return !f.server.admission.TryAdmit(&admission.Demand{admission.Grants: 17 * admission.GrantCost})
-	}
-	getPassedCost := func() int64 { return f.server.admission.GetStatistics()[admission.Grants].PassedCost }
 	setRenewals(renewalWindow-1, repeatInterval)
 	require.False(t, queue.hasBacklog(), "a slow store alone")
 	setRenewals(renewalWindow, repeatInterval-1)
 	require.False(t, queue.hasBacklog(), "a full window alone")
 	setRenewals(renewalWindow, repeatInterval)
-	waitUntil(t, isPaced)
+	waitUntil(t, func() bool { return queue.grants.getSize() == minGrantWindow })
 
-	initialCost := getPassedCost()
-	require.NoError(t, getError(pb.NewLeaseClient(f.dial()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 600})))
-	require.Equal(t, admission.GrantCost, getPassedCost()-initialCost)
-	setRenewals(0, repeatInterval)
-	waitUntil(t, func() bool { return !isPaced() })
+	// The second half passes only after the first has given up its slots, although no renewal follows.
+	leases := pb.NewLeaseClient(f.dial())
+	for range 2 * minGrantWindow {
+		require.NoError(t, getError(leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 600})))
+	}
+	require.Error(t, getError(leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 1 << 60})))
+	waitUntil(t, func() bool { return f.getGate(admission.Grants).InFlightCount == 0 })
+}
+
+func (w *grantWindow) getSize() int64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.size
+}
+
+func TestSlowFirstRenewalLimitsTheGrants(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(1, 1000))))
+	// The store was fast before.
+	f.server.renewals.grants.observeFirstRenewal(0, time.Millisecond, time.Millisecond)
+	openGate := f.backend.closeGate(t)
+	sendRenewals(t.Context(), t, f.dial(), 1)
+	f.backend.waitUntilBlocked(t, 1)
+	time.Sleep(maxFirstRenewalDelay)
+	openGate()
+	waitUntil(t, func() bool { return f.server.renewals.grants.getSize() == minGrantWindow })
+}
+
+func TestGrantWindowFollowsTheFirstRenewals(t *testing.T) {
+	// The Controller does not run, so only this test moves its gate.
+	gates := testassert.RequireOK(admission.New(admission.Config{
+		GetIntakeLevel: func() (int64, int64) { return 0, 0 }, AreLinksCongested: func() bool { return false },
+	}))(t)
+	synctest.Test(t, func(t *testing.T) {
+		window := grantWindow{gates: gates}
+		admitGrants := func() (count int64) {
+			for count < 1000 && gates.TryAdmit(&admission.Demand{admission.Grants: 1}) {
+				count++
+			}
+			return count
+		}
+		observeRenewal := func(delay, latency time.Duration) {
+			time.Sleep(delay)
+			window.observeFirstRenewal(0, delay, latency)
+			window.adjustSize(false)
+		}
+		observeRenewal(2*time.Second, time.Second)
+		require.EqualValues(t, 1000, admitGrants(), "a slow store alone")
+		observeRenewal(time.Second, 50*time.Millisecond)
+		require.EqualValues(t, 500, window.size)
+
+		for id := range int64(1000) {
+			window.finishGrant(id + 1)
+		}
+		require.Zero(t, admitGrants(), "no first renewal is answered")
+		for id := range int64(510) {
+			window.observeFirstRenewal(id+1, time.Millisecond, time.Millisecond)
+		}
+		require.EqualValues(t, 10, admitGrants())
+
+		time.Sleep(grantWindowPeriod)
+		window.adjustSize(false)
+		require.EqualValues(t, 1000, admitGrants(), "the limit has ended")
+	})
 }
 
 func TestRepeatsBeyondTheLimitOfRenewalsShareOneCommand(t *testing.T) {

@@ -52,6 +52,8 @@ type renewal struct {
 	allowedDelay time.Duration
 	// requestedAt is since when the stream has had an unanswered request for the lease.
 	requestedAt time.Time
+	// isFirst is set unless this member knows of an earlier renewal of the lease.
+	isFirst bool
 	// deadline is when its client gives up without a response.
 	deadline time.Time
 	// proposedAt is zero until the proposal, and index locates the result.
@@ -151,6 +153,7 @@ type renewalQueue struct {
 	// outageCheckCount counts the rounds of runStallMonitor in which this member could not renew leases.
 	outageCheckCount atomic.Int64
 	refusedTokens    refusedTokens
+	grants           grantWindow
 }
 
 func (q *renewalQueue) openStream(fail context.CancelCauseFunc) *renewalStream {
@@ -211,8 +214,9 @@ func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewa
 		s.newest[id] = &renewal{stream: s, id: id, identity: identity, allowedDelay: previous.allowedDelay, requestedAt: previous.requestedAt, deadline: previous.deadline, urgentCount: s.urgentCount}
 		return s.newest[id]
 	}
-	now, timeout := time.Now(), computeResponseTimeout(q.server.backend.Leases().BeginRenewal(id))
-	next := &renewal{stream: s, id: id, identity: identity, allowedDelay: limitAllowedDelay(timeout), requestedAt: now, deadline: now.Add(timeout)}
+	urgency := q.server.backend.Leases().BeginRenewal(id)
+	now, timeout := time.Now(), computeResponseTimeout(urgency)
+	next := &renewal{stream: s, id: id, identity: identity, allowedDelay: limitAllowedDelay(timeout), requestedAt: now, deadline: now.Add(timeout), isFirst: urgency.RenewedFor == 0}
 	if s.newest == nil {
 		s.newest, s.minDeadline, q.busyStreams[s] = map[int64]*renewal{}, next.deadline, struct{}{}
 	}
@@ -345,7 +349,9 @@ func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResp
 	}
 	r.response, r.grantedTTL, r.err, q.latency = response, response.GetTTL(), err, time.Since(r.proposedAt)
 	r.isDone.Store(true)
-	q.hasNewResult = true
+	if q.hasNewResult = true; r.isFirst {
+		q.grants.observeFirstRenewal(r.id, time.Since(r.requestedAt), q.latency)
+	}
 	switch next := s.newest[r.id]; {
 	case s.isClosed:
 	case next != r && r.getTTL() > 0:

@@ -53,7 +53,7 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context) {
 			q.outageCheckCount.Add(1)
 		}
 		q.refillWindow(q.server.backend.Leases().GetLogStatus().WriteStall)
-		q.server.admission.SetRenewalBacklog(q.hasBacklog())
+		q.grants.adjustSize(q.hasBacklog())
 		if q.server.peers != nil {
 			q.sendHedges()
 			q.detectUnansweredHedges()

@@ -142,7 +142,7 @@ func BenchmarkOutage(b *testing.B) {
 	}
 }
 
-// BenchmarkGrantBurst grants the leases from 4,000 callers, and times their first renewals, for which clientv3 waits 5 s.
+// BenchmarkGrantBurst grants the leases from 4,000 callers for at most benchmarkTTL, and times their first renewals, for which clientv3 waits 5 s.
 func BenchmarkGrantBurst(b *testing.B) {
 	for b.Loop() {
 		clients, start := newClients(startBenchmarkCluster(b), *benchmarkClientCount), time.Now()
@@ -150,6 +150,9 @@ func BenchmarkGrantBurst(b *testing.B) {
 		var closedCount atomic.Int64
 		var firstResponses sync.WaitGroup
 		runConcurrently(b, len(delays), 4000, func(index int) error {
+			if time.Since(start) > benchmarkTTL {
+				return nil
+			}
 			client := clients[index%len(clients)]
 			id, err := grantWithKey(b.Context(), client, benchmarkTTL)
 			if err != nil {
@@ -167,7 +170,9 @@ func BenchmarkGrantBurst(b *testing.B) {
 		})
 		b.ReportMetric(time.Since(start).Seconds(), "grants-s")
 		firstResponses.Wait()
+		delays = slices.DeleteFunc(delays, func(delay time.Duration) bool { return delay == 0 })
 		slices.Sort(delays)
+		b.ReportMetric(float64(len(delays)), "granted")
 		b.ReportMetric(delays[len(delays)*99/100].Seconds(), "first-response-p99-s")
 		b.ReportMetric(delays[len(delays)-1].Seconds(), "first-response-max-s")
 		b.ReportMetric(float64(closedCount.Load()), "given-up")

@@ -15,7 +15,6 @@ package admission
 import (
 	"context"
 	"errors"
-	"math"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -27,13 +26,6 @@ import (
 
 // dispatchInterval is how often the gates are tried while any call waits.
 const dispatchInterval = time.Millisecond
-
-const (
-	// GrantCost is the cost of one lease at the gate Grants.
-	GrantCost = int64(operationBytes)
-	// backlogGrantRate, in leases per second, keeps a backlog from stopping the clients that need few leases.
-	backlogGrantRate = 50
-)
 
 // ErrOverloaded refuses a call, which has had no effect.
 var ErrOverloaded = errors.New("the demand exceeds the client's share of this member")
@@ -49,7 +41,7 @@ const (
 	Handshakes Resource = iota
 	// WatchCreations does the same for new watches.
 	WatchCreations
-	// Grants paces new leases while the renewals of the present ones have a backlog.
+	// Grants counts the new leases whose first renewal is yet to be answered. A demand for it has no other part.
 	Grants
 	// HeavyReads is what heavy callers may use of the processors and the link. Its unit is that of GetCost.
 	HeavyReads
@@ -210,14 +202,8 @@ func (c *Controller) Classify(caller Caller, demand *Demand) {
 	}
 }
 
-// SetRenewalBacklog limits the gate Grants to backlogGrantRate while hasBacklog is true.
-func (c *Controller) SetRenewalBacklog(hasBacklog bool) {
-	rate := math.Inf(1)
-	if hasBacklog {
-		rate = backlogGrantRate * float64(GrantCost)
-	}
-	c.gates[Grants].setRate(time.Now(), rate)
-}
+// SetGrantWindow sets the number of slots of Grants.
+func (c *Controller) SetGrantWindow(slotCount int64) { c.gates[Grants].slots.capacity.Store(slotCount) }
 
 // RecordCommit takes the time from the proposal of one of this member's batches until its calls were answered.
 func (c *Controller) RecordCommit(latency time.Duration) { c.commits.add(latency) }
@@ -259,7 +245,7 @@ func (c *Controller) Wait(ctx context.Context, caller Caller, demand Demand) err
 	return <-result
 }
 
-// ReleaseSlot ends the use of StoreSlots or LocalSlots by an admitted call.
+// ReleaseSlot ends the use of Grants, StoreSlots or LocalSlots by an admitted call.
 func (c *Controller) ReleaseSlot(resource Resource) { c.gates[resource].slots.usedCount.Add(-1) }
 
 // StartWrite records that a write with cost at the gate Apply is proposed. FinishWrite follows its outcome.

@@ -96,6 +96,9 @@ func (g *gate) initialize(resource Resource, config Config) {
 	case StoreSlots, LocalSlots:
 		g.limit = &g.slots
 		g.slots.capacity.Store(config.SlotCount)
+	case Grants:
+		g.limit = &g.slots
+		g.slots.capacity.Store(math.MaxInt64)
 	case Scans:
 		g.limit = &g.slots
 		g.slots.capacity.Store(config.ScanCount)
