@@ -23,7 +23,7 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(), newStoreCommand(), newVersionCommand(),
 	)
 	move := newMoveCommand()
-	commandline.RefuseVariables(move.Flags(), "yes", "log-store")
+	commandline.RefuseVariables(move.Flags(), "yes", "log-store", "accept-gap")
 	root.AddCommand(limitStoreRetries(
 		newStatusCommand(), newVerifyCommand(), newLogCommand(), newHistoryCommand(), newRevertCommand(), newRestoreCommand(), newImportCommand(), move,
 	)...)

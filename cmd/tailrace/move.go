@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -36,6 +39,12 @@ func newMoveCommand() *cobra.Command {
 	workDirectory := addWorkDirectoryFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		ctx, output := command.Context(), command.OutOrStdout()
+		if !signal.Ignored(syscall.SIGHUP) {
+			// A lost terminal must not end the command after the seal.
+			var stop context.CancelFunc
+			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+			defer stop()
+		}
 		config := move.Config{Durability: *durability, Logger: slog.Default(), OpenSourceLog: source.newLogOpener(), OpenTargetLog: target.newLogOpener()}
 		config.AcceptsGap, config.WorkDirectory = *acceptsGap, *workDirectory
 		source.inheritEndpoints(command.Flags(), target.options)

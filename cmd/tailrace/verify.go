@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 )
 
@@ -51,7 +52,10 @@ func newVerifyCommand() *cobra.Command {
 		if err := output.write(command.OutOrStdout(), verification, verification.WriteText); err != nil || verification.IsWhole {
 			return err
 		}
-		return cmp.Or(outageErr, bucket.LogLoss, errBucketDamaged)
+		if errors.As(bucket.LogLoss, new(*objectstore.ContradictionError)) {
+			return fmt.Errorf("%w: %w", bucket.LogLoss, errBucketDamaged)
+		}
+		return cmp.Or(outageErr, bucket.LogLoss, errBucketDamaged) // An outage is no damage.
 	}
 	return command
 }

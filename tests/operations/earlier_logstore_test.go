@@ -39,6 +39,7 @@ func TestUnreachableEarlierLogStoreIsNoGap(t *testing.T) {
 	commands.Go(func() {
 		stdout, stderr, err := runCommand(t, f.store, "status")
 		assert.NoError(t, err, stdout+stderr)
+		assert.Contains(t, stdout, "INCOMPLETE: the entries in "+logURLA)
 	})
 	for _, arguments := range [][]string{{"verify", workFlag}, formatMove(sourceURL, targetURL)} {
 		commands.Go(func() {

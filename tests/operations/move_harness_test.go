@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"log"
@@ -70,6 +71,13 @@ func (f *moveFixture) requireSuccess(arguments ...string) string {
 func (f *moveFixture) requireFailure(arguments ...string) string {
 	f.t.Helper()
 	return requireFailure(f.t, f.store, arguments...)
+}
+
+// generateValue returns an incompressible value.
+func generateValue(byteCount int) string {
+	value := make([]byte, byteCount)
+	rand.Read(value)
+	return string(value)
 }
 
 // putKeys writes each key in an entry of its own.

@@ -2,8 +2,6 @@ package operations_test
 
 import (
 	"bytes"
-	"crypto/rand"
-	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -186,9 +184,8 @@ func TestMoveBoundsBytesInFlight(t *testing.T) {
 	const entryCount = 24
 	for name, writesJustBeforeSeal := range map[string]bool{"before the seal": false, "after the seal": true} {
 		t.Run(name, func(t *testing.T) {
-			f, value := startMoveFixture(t), make([]byte, 1<<20)
-			testassert.RequireOK(io.ReadFull(rand.Reader, value))(t)
-			writeEntries := sync.OnceFunc(func() { f.putKeys(entryCount, string(value)) })
+			f, value := startMoveFixture(t), generateValue(1<<20)
+			writeEntries := sync.OnceFunc(func() { f.putKeys(entryCount, value) })
 			if !writesJustBeforeSeal {
 				writeEntries()
 			}

@@ -16,3 +16,11 @@ func (s *Store) ListChains(ctx context.Context) (chains []cluster.Chain, err err
 	}
 	return chains, err
 }
+
+// ListOmittedURLs returns the emptied or unreachable log stores whose entries the listings and reads so far have omitted.
+func (s *Store) ListOmittedURLs() []string {
+	if s.mirror == nil {
+		return nil
+	}
+	return s.mirror.ListOmittedURLs()
+}

@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -64,11 +65,30 @@ func FetchStatus(ctx context.Context, conn grpc.ClientConnInterface) (status Sta
 	if err != nil {
 		return status, err
 	}
-	text, err := json.Marshal(response.Status.AsMap())
+	text, err := json.Marshal(restoreLargestIntegers(response.Status.AsMap()))
 	if err == nil {
 		err = json.Unmarshal(text, &status)
 	}
 	return status, err
+}
+
+// restoreLargestIntegers modifies and returns a decoded google.protobuf.Struct. Its numbers are float64, which rounds math.MaxInt64 out of the range of int64.
+func restoreLargestIntegers(value any) any {
+	switch value := value.(type) {
+	case float64:
+		if value == math.MaxInt64 {
+			return int64(math.MaxInt64)
+		}
+	case []any:
+		for index := range value {
+			value[index] = restoreLargestIntegers(value[index])
+		}
+	case map[string]any:
+		for key := range value {
+			value[key] = restoreLargestIntegers(value[key])
+		}
+	}
+	return value
 }
 
 func (l *LiveStatus) updateSurvey(ctx context.Context) (err error) {

@@ -8,11 +8,13 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
@@ -42,6 +44,8 @@ type RecoveryStatus struct {
 	// Bytes and DollarsPerMonth are for storing the log and all checkpoints.
 	Bytes           int64   `json:"bytes"`
 	DollarsPerMonth float64 `json:"dollars_per_month"`
+	// OmittedLogStores have entries of the window, and are emptied or unreachable.
+	OmittedLogStores []string `json:"omitted_log_stores,omitempty"`
 }
 
 // writeRecovery starts its row with a line break.
@@ -55,6 +59,9 @@ func (s Status) writeRecovery(table io.Writer) {
 	}
 	fmt.Fprintf(table, "\nRecoverable\t%s; the log and %d checkpoints take %s: about $%.2f a month",
 		start, s.Recovery.RetainedCheckpoints+len(s.Checkpoints), humanize.IBytes(uint64(s.Recovery.Bytes)), s.Recovery.DollarsPerMonth)
+	if urls := s.Recovery.OmittedLogStores; len(urls) > 0 {
+		fmt.Fprintf(table, "; INCOMPLETE: the entries in %s are deleted or unreachable", commandline.EscapeText(strings.Join(urls, " and ")))
+	}
 }
 
 // listRuns divides the positions from first up to end into runs of length, and lists the first page of each in parallel.
@@ -104,6 +111,7 @@ func (b *Bucket) describeWindow(ctx context.Context, status *Status, inventory c
 		}
 		samples[index] = sample
 	})
+	status.Recovery.OmittedLogStores = b.LogStore.ListOmittedURLs()
 	for _, sample := range samples {
 		if status.Log.FirstPosition == 0 {
 			status.Log.FirstPosition, status.Log.OldestAt = sample.FirstPosition, sample.OldestAt

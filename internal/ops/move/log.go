@@ -20,6 +20,8 @@ const (
 	groupBytes  = 2 << 20
 	// entryConcurrency bounds the entries in flight, and logCopier.window their bytes.
 	entryConcurrency = 256
+	// requestBytes count for each entry in that window, which thus also adapts to a host or a store that is limited in requests.
+	requestBytes = 32 << 10
 	// A step is complete before the next one begins. It bounds the work that is repeated after an interruption or a truncation.
 	stepLength = 4096
 	stepBytes  = 256 << 20
@@ -151,7 +153,7 @@ func (c *logCopier) copyBelow(ctx context.Context, end uint64) error {
 		concurrency := entryConcurrency * len(groups) / int(stepEnd-c.nextPosition)
 		err = scheduler.ForEach(ctx, scheduler.System{}, len(groups), concurrency, func(ctx context.Context, index int) error {
 			group := groups[index]
-			return c.window.RunTransfer(ctx, group.byteCount, func() error { return c.copyGroup(ctx, group.first, group.count) })
+			return c.window.RunTransfer(ctx, group.byteCount+int64(group.count)*requestBytes, func() error { return c.copyGroup(ctx, group.first, group.count) })
 		})
 		if err == nil {
 			c.nextPosition = stepEnd
@@ -207,7 +209,10 @@ func (c *logCopier) skipIfTruncated(ctx context.Context, cause error) error {
 
 // copyGroup copies count committed positions.
 func (c *logCopier) copyGroup(ctx context.Context, first uint64, count int) error {
-	objects, err := c.collectObjects(ctx, first, count, c.source.LogStore.ReadEntry)
+	objects, err := collectObjects(ctx, first, count, c.source.LogStore.ReadEntry)
+	if err == nil {
+		err = c.checkRetained(ctx, first)
+	}
 	if err != nil {
 		return err
 	}
@@ -233,21 +238,22 @@ func newDamagedEntryError(position uint64, object logstore.Object) error {
 	return fmt.Errorf("%w: %s: %w", errDamagedSource, logformat.FormatName(position), object.Cause)
 }
 
-// collectObjects calls getObject for count positions at once. It returns replay.ErrTruncated if the results do not count.
-func (c *logCopier) collectObjects(ctx context.Context, first uint64, count int, getObject func(context.Context, uint64) (logstore.Object, error)) ([]logstore.Object, error) {
+// collectObjects calls getObject for count positions at once. The results count only after checkRetained.
+func collectObjects(ctx context.Context, first uint64, count int, getObject func(context.Context, uint64) (logstore.Object, error)) ([]logstore.Object, error) {
 	objects := make([]logstore.Object, count)
-	if err := scheduler.ForEach(ctx, scheduler.System{}, count, count, func(ctx context.Context, index int) (err error) {
+	return objects, scheduler.ForEach(ctx, scheduler.System{}, count, count, func(ctx context.Context, index int) (err error) {
 		objects[index], err = getObject(ctx, first+uint64(index))
 		return err
-	}); err != nil {
-		return nil, err
-	}
-	// The retired segments are a prefix of the log, so the first position decides for all.
+	})
+}
+
+// checkRetained returns replay.ErrTruncated if first is retired. The retired segments are a prefix of the log, so it decides for all later positions.
+func (c *logCopier) checkRetained(ctx context.Context, first uint64) error {
 	isRetired, err := c.source.IsRetired(ctx, first)
 	if isRetired {
-		return nil, replay.ErrTruncated
+		return replay.ErrTruncated
 	}
-	return objects, err
+	return err
 }
 
 // writeEntries copies the entries among objects, which start at position first.

@@ -74,6 +74,7 @@ type Plan struct {
 	layout cluster.LogLayout
 	// sealedAt is when this command began to seal the source, or zero.
 	sealedAt time.Time
+	sealed   sealedSection
 	progress progress
 }
 
@@ -159,15 +160,22 @@ func (p *Plan) newLostRaceError(winner cluster.Move) error {
 func (p *Plan) Run(ctx context.Context) error {
 	if !p.IsComplete() {
 		// A concurrent command may have completed the same move, after which any step can fail.
-		if err := p.runSteps(ctx); err != nil && (p.loadOutcome(ctx) != nil || !p.IsComplete()) {
+		if err := p.runSteps(p.sealed.deferInterruption(ctx, p.config.Logger)); err != nil && (p.loadOutcome(ctx) != nil || !p.IsComplete()) {
 			return err
 		}
 	}
 	p.config.Logger.Info("waiting until no member can take a deleted source for the end of the log", "delay", deletionDelay)
-	return scheduler.System{}.Sleep(ctx, deletionDelay)
+	if err := (scheduler.System{}).Sleep(ctx, deletionDelay); err != nil {
+		return fmt.Errorf("the cluster has moved (repeat the command to learn what can be deleted): %w", err)
+	}
+	return nil
 }
 
 func (p *Plan) runSteps(ctx context.Context) error {
+	defer p.sealed.leaveSection()
+	if p.Source.SealPosition != 0 {
+		p.sealed.enterSection()
+	}
 	target := p.config.Target
 	reservation, moveID, err := cluster.ReserveForMove(ctx, target, p.Source.Identity.ClusterID, p.config.Source.Location().String())
 	if err != nil {
@@ -200,7 +208,7 @@ func (p *Plan) runSteps(ctx context.Context) error {
 	case err == nil:
 		p.origin = identity.Origin
 		p.config.Logger.Info("activated the target", "seal_position", p.origin.SealPosition, "cut_over_time", time.Since(p.sealedAt).Round(time.Millisecond))
-	case !p.sealedAt.IsZero() || p.Source.SealPosition != 0:
+	case p.sealed.isEntered:
 		return fmt.Errorf("the source may be sealed, in which case the cluster serves nothing until this command is repeated: %w", err)
 	}
 	return err
@@ -326,7 +334,8 @@ func addLocation(store objectstore.Backend, err error) error {
 
 // cutOver has the steps during which writes wait, apart from the activation with the identity that it returns.
 func (p *Plan) cutOver(ctx context.Context, move cluster.Move, log *logCopier, checkpoints *checkpoint.Transfer) (identity cluster.Identity, err error) {
-	p.config.Logger.Info("sealing the source; if this command is interrupted now, repeat it at once")
+	p.sealed.enterSection()
+	p.config.Logger.Info("sealing the source; if this command is killed now, repeat it at once")
 	p.sealedAt, ctx = time.Now(), withUrgency(ctx)
 	if err := log.sealAndCopy(ctx, move); err != nil {
 		return identity, err

@@ -18,7 +18,7 @@ const (
 	shortRoundDuration    = 2 * time.Second
 	smallRoundObjectCount = 2 * logformat.ClaimWindow
 	smallRoundBytes       = 4 << 20
-	// Rounds whose time is that of their round trips never get shorter. Each such round raises the accepted duration, up to this.
+	// Rounds whose time is that of their round trips never get shorter. Each such round doubles the accepted duration, up to this.
 	maxAcceptedDuration = 8 * time.Second
 	// logPollInterval separates the copies of the log while a round copies checkpoints.
 	logPollInterval = 500 * time.Millisecond
@@ -44,7 +44,7 @@ func (p *Plan) copyInRounds(ctx context.Context, log *logCopier, checkpoints *ch
 		// A round copies the writes of the previous one. If it has stalled, more than that remains.
 		isSmall := hasFewBytes && p.progress.objectCount.Load()-startObjectCount <= smallRoundObjectCount && duration <= 2*previousDuration
 		if hasFewBytes && roundCount > 1 && duration > previousDuration*3/4 {
-			acceptedDuration = min(acceptedDuration+time.Second, maxAcceptedDuration)
+			acceptedDuration = min(2*acceptedDuration, maxAcceptedDuration)
 		}
 		// With the usual timeouts, a round with a lost response is not short. Short ones would waste the bandwidth of a large round.
 		if previousDuration = duration; hasFewBytes {

@@ -3,8 +3,10 @@ package move
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,12 +17,15 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/log/retention"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/ops/replay"
 )
 
 const (
 	// sealTimeout limits a first attempt while writes wait. It doubles on a slow link.
 	sealTimeout       = 500 * time.Millisecond
 	spacePollInterval = 2 * time.Second
+	// maxIdentityAge lets several windows share a check of the source, so that the seals outrun the members.
+	maxIdentityAge = time.Second
 	// largeEntryBytes bounds what a lost claim reads of its position, so that a window of them fits a slow link.
 	largeEntryBytes = 64 << 10
 	// maxPendingWindows are on their way to the target.
@@ -37,9 +42,8 @@ func (c *logCopier) sealAndCopy(ctx context.Context, move cluster.Move) error {
 	if err := c.copyBelow(ctx, max(c.source.SealPosition, logformat.ClaimWindow)-logformat.ClaimWindow); err != nil {
 		return err
 	}
-	// The copy pauses at deferredPosition, the start of the first window with a large entry, until the seals have ended the writes.
-	var deferredPosition uint64
-	// The next window does not wait for the target, which may be slower than the members' store.
+	var deferred deferredCopy
+	// The next window waits neither for the target, which may be slower than the members' store, nor for the retirement records.
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(1 + maxPendingWindows)
 	group.Go(func() error {
@@ -55,24 +59,38 @@ func (c *logCopier) sealAndCopy(ctx context.Context, move cluster.Move) error {
 				}
 				continue
 			}
-			if first := c.nextPosition; deferredPosition != 0 || slices.ContainsFunc(entries, isLarge) {
-				deferredPosition = cmp.Or(deferredPosition, first)
-			} else {
-				group.Go(func() error { return c.writeWindow(groupContext, first, entries) })
-			}
+			first := c.nextPosition
+			group.Go(func() error { return c.writeWindow(groupContext, first, entries, &deferred) })
 			c.nextPosition += uint64(len(entries))
 		}
 		return nil
 	})
-	if err := group.Wait(); err != nil || deferredPosition == 0 {
+	if err := group.Wait(); err != nil || deferred.position == 0 {
 		return err
 	}
 	sealPosition := c.nextPosition
-	c.nextPosition = deferredPosition
+	c.nextPosition = deferred.position
 	return c.copyBelow(ctx, sealPosition)
 }
 
-// claimWindow returns the entries from nextPosition on, and whether the lowest seal follows them.
+// deferredCopy is the part of the log that is copied once the seals have ended the writes.
+type deferredCopy struct {
+	mutex sync.Mutex
+	// position is the start of the lowest window that has a large entry or was truncated, or 0.
+	position uint64
+}
+
+// isDeferred reports whether the window at first is deferred, which it must be if isRequired.
+func (d *deferredCopy) isDeferred(first uint64, isRequired bool) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if isRequired {
+		d.position = min(cmp.Or(d.position, first), first)
+	}
+	return d.position != 0 && d.position <= first
+}
+
+// claimWindow returns the entries from nextPosition on, and whether the lowest seal follows them. If they fill the window, they may be truncated.
 func (c *logCopier) claimWindow(ctx context.Context, move cluster.Move) (entries []logstore.Object, isSealed bool, err error) {
 	objects, err := c.createSeals(ctx, move)
 	if err != nil {
@@ -82,6 +100,9 @@ func (c *logCopier) claimWindow(ctx context.Context, move cluster.Move) (entries
 	if index < 0 {
 		return objects, false, nil
 	}
+	if err := c.checkRetained(ctx, c.nextPosition); err != nil {
+		return nil, false, err
+	}
 	position := c.nextPosition + uint64(index)
 	if objects[index].Kind == logstore.KindVacant { // The bucket is full. That matters only below the lowest seal.
 		return objects[:index], false, c.freeSpace(ctx, position)
@@ -90,12 +111,23 @@ func (c *logCopier) claimWindow(ctx context.Context, move cluster.Move) (entries
 	return objects[:index], err == nil, err
 }
 
-func (c *logCopier) writeWindow(ctx context.Context, first uint64, entries []logstore.Object) error {
-	var byteCount int64
-	for _, entry := range entries {
-		byteCount += int64(len(entry.Body))
+// writeWindow copies a result of claimWindow, or leaves it to deferred.
+func (c *logCopier) writeWindow(ctx context.Context, first uint64, entries []logstore.Object, deferred *deferredCopy) error {
+	if deferred.isDeferred(first, slices.ContainsFunc(entries, isLarge)) {
+		return nil
 	}
-	return c.window.RunTransfer(ctx, byteCount, func() error { return c.writeEntries(ctx, sealTimeout, first, entries) })
+	if len(entries) == logformat.ClaimWindow {
+		if err := c.checkRetained(ctx, first); deferred.isDeferred(first, errors.Is(err, replay.ErrTruncated)) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return scheduler.ForEach(ctx, scheduler.System{}, len(entries), len(entries), func(ctx context.Context, index int) error {
+		return c.window.RunTransfer(ctx, int64(len(entries[index].Body))+requestBytes, func() error {
+			return c.writeEntries(ctx, sealTimeout, first+uint64(index), entries[index:index+1])
+		})
+	})
 }
 
 // freeSpace precedes another attempt to seal position. Members may have stopped at a higher seal, and then free nothing.
@@ -111,10 +143,10 @@ func (c *logCopier) freeSpace(ctx context.Context, position uint64) error {
 func (c *logCopier) createSeals(ctx context.Context, move cluster.Move) ([]logstore.Object, error) {
 	source := c.source.LogStore.WithTimeout(sealTimeout)
 	// Otherwise each of the concurrent PUTs would send its own check.
-	if err := source.CheckIdentity(ctx); err != nil {
+	if err := source.WaitForIdentity(ctx, scheduler.System{}.Now()-maxIdentityAge); err != nil {
 		return nil, err
 	}
-	return c.collectObjects(ctx, c.nextPosition, logformat.ClaimWindow, func(ctx context.Context, position uint64) (logstore.Object, error) {
+	return collectObjects(ctx, c.nextPosition, logformat.ClaimWindow, func(ctx context.Context, position uint64) (logstore.Object, error) {
 		return source.CreateSeal(ctx, move, position, largeEntryBytes)
 	})
 }

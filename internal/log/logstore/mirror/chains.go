@@ -22,3 +22,17 @@ func (s *Store) ListChains(ctx context.Context) (chains []cluster.Chain, err err
 		}
 	}
 }
+
+// ListOmittedURLs returns the log stores whose entries this command has taken for missing. It sends no request.
+func (s *Store) ListOmittedURLs() (urls []string) {
+	s.mutex.Lock()
+	chains := slices.Clone(s.chains)
+	s.mutex.Unlock()
+	for _, c := range chains {
+		if c.isReportedMissing.Load() {
+			urls = append(urls, c.listActiveURLs()...)
+		}
+	}
+	slices.Sort(urls)
+	return slices.Compact(urls)
+}
