@@ -144,9 +144,22 @@ func (r *Repairer) GetDamagedPosition() uint64 {
 func (r *Repairer) RunBucketScans(ctx context.Context, log checkpoint.Log, isResponsible func() bool) error {
 	interval := min(max(r.config.LogRetention, minimumScanInterval), maximumScanInterval)
 	nextScanTime, reportTimes := r.config.Scheduler.Now()+interval, map[uint64]time.Time{}
+	// A deletion that has outlasted the return of a log store soon reaches the new entries, so the first comparisons are frequent.
+	comparisonDelay, nextComparisonTime := interval, nextScanTime
 	for r.config.Scheduler.Sleep(ctx, audit.ReportPollInterval) == nil {
 		if boundary := r.config.LogStore.GetBoundary(); r.GetDamagedPosition() < boundary && boundary <= r.config.Machine.Position() {
 			r.requestCheckpoints(boundary) // The entries below it may have no mirror, or be in a bucket that the operator is about to delete.
+			comparisonDelay, nextComparisonTime = minimumScanInterval, r.config.Scheduler.Now()+minimumScanInterval
+		}
+		if r.config.LogStore.IsSeparate() && r.config.Scheduler.Now() >= nextComparisonTime && isResponsible() {
+			hasMissingCopies, err := r.compareCopies(ctx, getBasePosition(log.GetCatalog()))
+			if retry.IgnoreUnreadable(err) != nil {
+				return err
+			}
+			if comparisonDelay = min(comparisonDelay*5/4, interval); hasMissingCopies {
+				comparisonDelay = minimumScanInterval
+			}
+			nextComparisonTime = r.config.Scheduler.Now() + comparisonDelay
 		}
 		var reportedPositions []uint64
 		now := r.config.Clock.EstimateTime()
@@ -169,6 +182,16 @@ func (r *Repairer) RunBucketScans(ctx context.Context, log checkpoint.Log, isRes
 		}
 	}
 	return ctx.Err()
+}
+
+// compareCopies makes checkpoints due above the entries that a restore may need, and that only one log store of a mirror has.
+func (r *Repairer) compareCopies(ctx context.Context, basePosition uint64) (hasMissingCopies bool, err error) {
+	missingCopies, err := r.config.LogStore.FindMissingCopies(ctx, max(basePosition, r.GetDamagedPosition())+1, r.config.Machine.Position())
+	for _, copies := range missingCopies {
+		r.config.Logger.Warn("writing checkpoints above entries that only one log store has", "missing", copies)
+		r.requestCheckpoints(copies.LastPosition)
+	}
+	return len(missingCopies) > 0, err
 }
 
 // scanBucket has the checkpoints replaced unless either of them, with the log
@@ -202,14 +225,6 @@ func (r *Repairer) scanBucket(ctx context.Context, log checkpoint.Log, reportedP
 				return err
 			}
 		}
-	}
-	missingCopies, err := r.config.LogStore.FindMissingCopies(ctx, max(basePosition, r.GetDamagedPosition())+1, appliedPosition)
-	if retry.IgnoreUnreadable(err) != nil {
-		return err
-	}
-	for _, copies := range missingCopies {
-		r.config.Logger.Warn("writing checkpoints above entries that only one log store has", "missing", copies)
-		r.requestCheckpoints(copies.LastPosition)
 	}
 	if len(reportedPositions) > 0 {
 		if err := r.replaceRetiredCheckpoints(ctx, current.GetNewest().Position, appliedPosition); err != nil {

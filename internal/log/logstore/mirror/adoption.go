@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/cluster"
@@ -18,9 +19,13 @@ import (
 const (
 	// The contents must be unchanged for minRecoveryTime if the bucket is empty, and otherwise for leftoverTimeout.
 	leftoverTimeout = 15 * time.Second
-	// sampleLength is the number of keys that are compared.
-	sampleLength = 1000
+	// sampleLength is the number of keys that are compared. Members also compare the copies often in a new chain.
+	sampleLength = 20_000
+	// refusalDelay postpones the next listing of a bucket that could not be adopted.
+	refusalDelay = 30 * time.Second
 )
+
+var errNoLeftover = errors.New("is no leftover of this cluster (empty the prefix, or replace it with `tailrace log-stores`)")
 
 // contentSample has the first keys of a bucket without a marker. The listings from unchangedSince through listedAt had the same ones.
 type contentSample struct {
@@ -43,12 +48,16 @@ func (s *Store) adoptBuckets(layout cluster.LogLayout, last *chain, samples map[
 		if sample, wasListed := samples[b]; !b.getMarker().isMissing || b.isUnreachable() {
 			delete(samples, b)
 		} else if !wasListed || s.tasks.Now()-sample.listedAt >= minRecoveryTime {
-			ctx, cancel := s.tasks.WithTimeout(s.ctx, requestTimeout)
+			ctx, cancel := s.tasks.WithTimeout(s.ctx, 3*requestTimeout)
 			err := b.updateSample(ctx, &sample)
 			// A new marker in the survivor would continue a log whose end is lost.
-			if samples[b] = sample; sample.isSettled() && !slices.Contains(last.listActiveURLs(), url) {
+			if sample.isSettled() && !slices.Contains(last.listActiveURLs(), url) {
 				err = b.createMarker(ctx, sample.keys, layout, last)
 			}
+			if errors.Is(err, errNoLeftover) {
+				sample.listedAt += refusalDelay
+			}
+			samples[b] = sample
 			if cancel(); err != nil && s.ctx.Err() == nil {
 				s.logger.Warn("cannot continue the log in a log store without a marker", "log_store", url, "error", err)
 			}
@@ -63,7 +72,10 @@ func (b *bucket) updateSample(ctx context.Context, sample *contentSample) error 
 	err := b.sendRequest(ctx, nil, func(ctx context.Context, store objectstore.Store) error {
 		objects, err := store.List(ctx, "", sampleLength)
 		for _, object := range objects {
-			keys = append(keys, object.Key)
+			// A console creates empty objects as directories.
+			if object.Size != 0 || object.Key != "" && !strings.HasSuffix(object.Key, "/") {
+				keys = append(keys, object.Key)
+			}
 		}
 		return err
 	})
@@ -100,7 +112,7 @@ func (b *bucket) createMarker(ctx context.Context, keys []string, layout cluster
 // checkLeftovers returns nil if keys are those of this cluster's log, and no entry lies in a segment that a new chain could have.
 func (s *Store) checkLeftovers(ctx context.Context, store objectstore.Store, keys []string) error {
 	newError := func(key string) error {
-		return fmt.Errorf("%s is no leftover of this cluster (empty the prefix, or replace it with `tailrace log-stores`)", key)
+		return fmt.Errorf("%s %w", key, errNoLeftover)
 	}
 	var entryKeys []string
 	for _, key := range keys {

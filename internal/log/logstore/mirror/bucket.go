@@ -61,6 +61,8 @@ type bucket struct {
 	// failedReadCount reads have failed up to lastFailedReadAt, at most failedReadMemory apart.
 	failedReadCount  int
 	lastFailedReadAt time.Duration
+	// nextReadTestAt limits the tests that those failures add to an overloaded store.
+	nextReadTestAt time.Duration
 	// failedAt is when the monitor last found the bucket failed, or did not watch it.
 	failedAt time.Duration
 }
@@ -71,7 +73,7 @@ func (s *Store) getBucket(url string) *bucket {
 	if index := slices.IndexFunc(s.buckets, func(b *bucket) bool { return b.url == url }); index >= 0 {
 		return s.buckets[index]
 	}
-	b := &bucket{store: s, url: url, marker: newMarkerChecks(s.tasks), tests: newBucketTests(), failedAt: s.tasks.Now()}
+	b := &bucket{store: s, url: url, marker: newMarkerChecks(s.tasks), tests: newBucketTests(), nextReadTestAt: distantPast, failedAt: s.tasks.Now()}
 	s.buckets = append(s.buckets, b)
 	return b
 }

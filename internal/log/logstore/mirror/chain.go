@@ -228,20 +228,18 @@ func (c *chain) copyEntry(ctx context.Context, key string) error {
 	return nil
 }
 
-// readEntry reads key in the deciding bucket.
+// readEntry reads key in the deciding bucket. body is nil, or is where read puts the whole object.
 //
-// An entry in the tail is in an intact head too. A position is vacant only if both buckets say so:
+// An entry in the tail is in an intact head too, unless it is a stray. A position is vacant only if both buckets say so:
 // the head may have become the survivor, or the tail may have lost single objects before its marker.
-func (c *chain) readEntry(ctx context.Context, key string, read request) error {
-	return c.execute(ctx, checkShared, func(ctx context.Context) (bool, error) {
+func (c *chain) readEntry(ctx context.Context, key string, body *[]byte, read request) error {
+	var probe atomic.Pointer[headProbe]
+	err := c.execute(ctx, checkShared, func(ctx context.Context) (bool, error) {
 		s, sentAt := c.store, c.store.tasks.Now()
-		var headErr error
 		headAnswered := s.tasks.NewLatch()
 		// The probe outlives a read that finds the entry, because a cancellation would close its connection.
 		s.startRequest(func(ctx context.Context) {
-			if headErr = errHeadUnreachable; !c.getHead().isOverdue(&c.getHead().checks) {
-				headErr = c.getHead().probeKey(ctx, key)
-			}
+			probe.Store(c.probeHead(ctx, key))
 			headAnswered.Open()
 		})
 		if err := c.getTail().sendUnlessLost(ctx, read); !errors.Is(err, objectstore.ErrNotFound) {
@@ -250,7 +248,7 @@ func (c *chain) readEntry(ctx context.Context, key string, read request) error {
 		tailLatency := s.tasks.Now() - sentAt
 		if err := headAnswered.Wait(ctx); err != nil {
 			return false, err
-		} else if headErr != nil {
+		} else if headErr := probe.Load().err; headErr != nil {
 			return true, headErr
 		}
 		switch err := c.readCopy(ctx, read, 2*tailLatency); {
@@ -262,6 +260,28 @@ func (c *chain) readEntry(ctx context.Context, key string, read request) error {
 			return true, c.repairCopy(ctx, key, read)
 		}
 	}, func(ctx context.Context, sole link) error { return sole.sendUnlessLost(ctx, read) })
+	// The check of the head was sent after the probe, which has therefore nearly always ended.
+	if err == nil && body != nil && c.mayBeStray(*body, probe.Load()) {
+		return c.confirmStray(ctx, key, *body, read)
+	}
+	return err
+}
+
+// headProbe is the start of the head's object, or else err.
+type headProbe struct {
+	header []byte
+	err    error
+}
+
+func (c *chain) probeHead(ctx context.Context, key string) *headProbe {
+	head, probe := c.getHead(), &headProbe{err: errHeadUnreachable}
+	if !head.isOverdue(&head.checks) {
+		probe.err = head.sendUnlessLost(ctx, func(ctx context.Context, store objectstore.Store) (err error) {
+			probe.header, err = store.GetPrefix(ctx, key, logformat.MaxEntryHeaderBytes)
+			return err
+		})
+	}
+	return probe
 }
 
 // readCopy reads the tail again for an entry that only the head had. Its copy usually arrives within copyDelay.

@@ -25,6 +25,8 @@ const (
 	probeBytesPerSecond = 1 << 20
 	// testLifetime ends the tests after the last failed request, because the log may never send such a request again.
 	testLifetime = time.Minute
+	// throttlingTimeout delays the conclusion from a step that is throttled each time.
+	throttlingTimeout = 5 * time.Second
 	// failedReadMemory exceeds the longest delay between two attempts of a read.
 	failedReadMemory = 3 * time.Second
 )
@@ -139,7 +141,7 @@ func (b *bucket) observeWrite(byteCount int, err error) {
 
 // observeRead takes the result of a GET or LIST of entries. Each store fails some, so only a run of failures starts tests.
 func (b *bucket) observeRead(err error) {
-	if !isFailure(err) {
+	if !isFailure(err) && !errors.Is(err, objectstore.ErrThrottled) {
 		return
 	}
 	s := b.store
@@ -149,7 +151,10 @@ func (b *bucket) observeRead(err error) {
 		b.failedReadCount = 0
 	}
 	b.failedReadCount, b.lastFailedReadAt = b.failedReadCount+1, now
-	isDue := b.failedReadCount%minFailureCount == 0
+	isDue := b.failedReadCount >= minFailureCount && now >= b.nextReadTestAt
+	if isDue {
+		b.nextReadTestAt = now + failedReadMemory
+	}
 	s.mutex.Unlock()
 	if isDue {
 		b.requestTests(0, false)
@@ -201,6 +206,8 @@ func (b *bucket) runTest(ctx context.Context, byteCount int, sentAt time.Duratio
 			t.failures[step].count = 0
 		} else if isFailure(err) {
 			t.failures[step].addRequest(sentAt)
+		} else if errors.Is(err, objectstore.ErrThrottled) {
+			t.failures[step].addRequest(sentAt + throttlingTimeout)
 		}
 	}
 	_ = scheduler.ForEach(ctx, s.tasks, stepPut+1, stepPut+1, func(ctx context.Context, step int) error { // errs has the results.

@@ -119,6 +119,25 @@ func TestTailThatFailsReadsOfObjectsOrListingsFailsOver(t *testing.T) {
 	}
 }
 
+func TestOnlyLastingThrottlingOfReadsFailsOver(t *testing.T) {
+	for throttledShare, expectedURLs := range map[float64][]string{0.5: {headURL, tailURL}, 1: {headURL}} {
+		runFixture(t, func(f *fixture) {
+			p := f.startMembers(3)[0]
+			f.buckets[tailURL].Policy = func(operation simstore.Operation, key string, _ int) error {
+				if operation == simstore.OperationGet && strings.HasPrefix(key, logformat.KeyPrefix) && f.DrawChance(throttledShare) {
+					return objectstore.ErrThrottled
+				}
+				return nil
+			}
+			for range 100 {
+				_, _ = p.Get(f.ctx, firstKey)
+				f.sleep(300 * time.Millisecond)
+			}
+			assert.Equal(t, expectedURLs, p.GetStatus().ActiveURLs)
+		})
+	}
+}
+
 func TestTailsBodyLimitIsNoRejectionOfTheEntry(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.buckets[tailURL].Policy = limitBodies(objectstore.ErrTooLarge)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
@@ -35,16 +36,29 @@ func (c *chain) createCopy(ctx context.Context, key string, body []byte) error {
 	return c.failOverToTail(ctx, key)
 }
 
-// confirmStray follows a read that has returned stray, an entry of another cluster. It repeats read if the chain has a survivor.
-func (c *chain) confirmStray(ctx context.Context, key string, stray []byte, read request) error {
+// mayBeStray reports whether the tail's body is another cluster's, or disagrees with probe, which is nil while it is pending.
+// Only that shows a late PUT of this cluster from before a move away and back.
+func (c *chain) mayBeStray(body []byte, probe *headProbe) bool {
+	if logformat.IsForeign(body, c.store.config.Identity.ClusterID) {
+		return true
+	}
+	return probe != nil && len(body) > 0 && c.store.config.Role != RoleReader &&
+		(errors.Is(probe.err, objectstore.ErrNotFound) || probe.err == nil && !bytes.HasPrefix(body, probe.header))
+}
+
+// confirmStray follows a read that has returned body. It returns nil once the head has that too, or else repeats read in the survivor.
+func (c *chain) confirmStray(ctx context.Context, key string, body []byte, read request) error {
 	return c.execute(ctx, checkAtOnce, func(ctx context.Context) (bool, error) {
 		if c.store.config.Role == RoleReader {
 			return false, nil
 		}
-		if err := c.getHead().createObject(ctx, key, stray); !errors.Is(err, objectstore.ErrExists) {
-			return true, err
+		stored, err := c.getHead().getObject(ctx, key)
+		if errors.Is(err, objectstore.ErrNotFound) {
+			if err = c.getHead().createObject(ctx, key, body); errors.Is(err, objectstore.ErrExists) {
+				err = fmt.Errorf("%s was claimed in log store %s during its comparison", key, c.Head.URL)
+			}
 		}
-		if stored, err := c.getHead().getObject(ctx, key); !isAnswer(err) || bytes.Equal(stored, stray) {
+		if err != nil || len(stored) == 0 || bytes.Equal(stored, body) {
 			return true, err
 		}
 		return false, c.failOverToTail(ctx, key)

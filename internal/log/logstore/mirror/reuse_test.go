@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
-const otherClusterID = 8
+const testClusterID, otherClusterID = 7, 8
 
 func encodeStray(position uint64) []byte {
 	return logformat.EncodeEntry(logformat.Entry{Position: position}, otherClusterID)
@@ -111,17 +112,20 @@ func TestStrayInTailIsDecidedOnlyIfNoFailoverCanChangeIt(t *testing.T) {
 			assert.True(t, p.GetStatus().IsComplete())
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runFixture(t, func(f *fixture) {
-				p := f.startMembers(1)[0]
-				f.buckets[tailURL].Set(key, encodeStray(2))
-				findStray(f, p)
-				f.setSurvivorIfVacant(headURL)
-				body, err := f.startProcess(RoleReader).readAfterRegister(f.ctx, key)
-				require.NoError(t, err)
-				assert.Equal(t, encodeStray(2), body)
+		for _, clusterID := range []uint64{testClusterID, otherClusterID} {
+			stray := logformat.EncodeEntry(logformat.Entry{Position: 2}, clusterID)
+			t.Run(fmt.Sprint(name, " ", clusterID), func(t *testing.T) {
+				runFixture(t, func(f *fixture) {
+					p := f.startMembers(1)[0]
+					f.buckets[tailURL].Set(key, stray)
+					findStray(f, p)
+					f.setSurvivorIfVacant(headURL)
+					body, err := f.startProcess(RoleReader).readAfterRegister(f.ctx, key)
+					require.NoError(t, err)
+					assert.Equal(t, stray, body)
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -167,11 +171,35 @@ func TestBucketRejoinsOnlyAfterItsDeletion(t *testing.T) {
 	}
 }
 
+func TestBucketRejoinsOnlyAfterDeletionInAnotherOrder(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p, tail := f.startMembers(2)[0], f.buckets[tailURL]
+		f.createEntries(p, 1, 1100)
+		f.buckets[tailURL].Remove(cluster.IdentityKey)
+		for position := uint64(1100); position > 1050; position-- {
+			tail.Remove(logformat.FormatKey(position))
+			f.sleep(time.Second)
+		}
+		assert.Empty(t, tail.ListKeys(cluster.IdentityKey))
+	})
+}
+
+func TestBucketWithDirectoryPlaceholdersRejoins(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startMembers(2)[0]
+		f.emptyBucket(tailURL)
+		f.buckets[tailURL].Set("", nil)
+		f.buckets[tailURL].Set(logformat.KeyPrefix, nil)
+		f.sleep(10 * time.Second)
+		assert.Positive(t, p.GetBoundary())
+	})
+}
+
 func TestBucketWithForeignObjectsDoesNotRejoin(t *testing.T) {
 	for key, body := range map[string][]byte{
 		"photos/1":               nil,
 		logformat.FormatKey(2):   encodeStray(2),
-		logformat.FormatKey(900): logformat.EncodeEntry(logformat.Entry{Position: 900}, 7),
+		logformat.FormatKey(900): logformat.EncodeEntry(logformat.Entry{Position: 900}, testClusterID),
 	} {
 		runFixture(t, func(f *fixture) {
 			f.startMembers(2)

@@ -132,28 +132,18 @@ func Start(ctx context.Context, config Config) *Store {
 
 // Get implements objectstore.Store.
 func (s *Store) Get(ctx context.Context, key string) (body []byte, err error) {
-	read := func(ctx context.Context, store objectstore.Store) (err error) {
+	if err := s.readObject(ctx, key, &body, func(ctx context.Context, store objectstore.Store) (err error) {
 		body, err = store.Get(ctx, key)
 		return err
-	}
-	if err := s.readObject(ctx, key, read); err != nil {
+	}); err != nil {
 		return nil, err
-	}
-	if position, isEntry := logformat.ParseKey(key); isEntry && logformat.IsForeign(body, s.config.Identity.ClusterID) {
-		c, err := s.findChain(ctx, s.getSegment(position))
-		if err == nil && position >= c.getMirroredEnd() {
-			err = c.confirmStray(ctx, key, body, read)
-		}
-		if err != nil {
-			return nil, err
-		}
 	}
 	return body, nil
 }
 
 // GetPrefix implements objectstore.Store.
 func (s *Store) GetPrefix(ctx context.Context, key string, maxBytes int) (prefix []byte, err error) {
-	err = s.readObject(ctx, key, func(ctx context.Context, store objectstore.Store) (err error) {
+	err = s.readObject(ctx, key, nil, func(ctx context.Context, store objectstore.Store) (err error) {
 		prefix, err = store.GetPrefix(ctx, key, maxBytes)
 		return err
 	})
@@ -162,12 +152,13 @@ func (s *Store) GetPrefix(ctx context.Context, key string, maxBytes int) (prefix
 
 // GetRange implements objectstore.Store.
 func (s *Store) GetRange(ctx context.Context, key string, offset int64, buffer []byte) error {
-	return s.readObject(ctx, key, func(ctx context.Context, store objectstore.Store) error {
+	return s.readObject(ctx, key, nil, func(ctx context.Context, store objectstore.Store) error {
 		return store.GetRange(ctx, key, offset, buffer)
 	})
 }
 
-func (s *Store) readObject(ctx context.Context, key string, read request) error {
+// readObject takes the body of chain.readEntry.
+func (s *Store) readObject(ctx context.Context, key string, body *[]byte, read request) error {
 	position, isEntry := logformat.ParseKey(key)
 	if !isEntry || position == 0 {
 		return read(ctx, s.Store)
@@ -177,7 +168,7 @@ func (s *Store) readObject(ctx context.Context, key string, read request) error 
 	if err != nil {
 		return err
 	}
-	err = c.readEntry(ctx, key, read)
+	err = c.readEntry(ctx, key, body, read)
 	if errors.Is(err, objectstore.ErrNotFound) && position < c.getMirroredEnd() {
 		return c.readLostEntry(ctx, position, read)
 	}

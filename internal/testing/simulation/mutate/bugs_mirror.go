@@ -17,7 +17,7 @@ var mirrorBugs = []bug{
 	{"mirror-loser-copies-own-entry", "promise 1|promise 2", []substitution{{chainPath,
 		"err = c.completeCopy(ctx, key, c.store.tasks.Now()-sentAt)", "_ = sentAt\n			err = c.getTail().createObject(ctx, key, body)"}}},
 	{"mirror-probes-only-tail", "promise 3|no guard fires", []substitution{{chainPath,
-		"		} else if headErr != nil {\n			return true, headErr", "		} else if headErr != nil || true {\n			return true, objectstore.ErrNotFound"}}},
+		"headErr != nil {\n			return true, headErr", "headErr != nil || true {\n			return true, objectstore.ErrNotFound"}}},
 	{"mirror-trusts-earlier-check", "promise 1|promise 2", []substitution{{"log/logstore/mirror/marker.go",
 		"	if urgency == checkShared {\n", "	if urgency == checkAtOnce && s.tasks.Now()-m.readAt < 1500*time.Millisecond {\n		return m.lastAnswered\n	}\n	if urgency == checkShared {\n"}}},
 	{"mirror-trusts-dispensable-chain", "promise 1|promise 2", []substitution{{"log/retention/pins.go",
