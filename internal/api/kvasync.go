@@ -113,7 +113,7 @@ func (r *asyncRead) run() error {
 			r.resumeAfter(pending, r)
 		}
 		return err
-	case r.delaysOtherCalls(): // The read may wait for the disk.
+	case r.delaysOtherCalls() && !r.mayFetchValues(): // The read may wait for the disk.
 		r.finishBlocking(r.prepareAndExecute)
 	default:
 		r.answerIfPrepared()
@@ -158,16 +158,33 @@ func (r *asyncRead) prepareAndExecute(ctx context.Context) (response, error) {
 // answer reads one small value on the calling goroutine, if it is local. Any other read may
 // take long or wait for memory.
 func (r *asyncRead) answer(identity auth.Identity) {
-	if r.isSingleKey() && r.server.state.Store().MayFetchValue(r.rangeRequest.Key, r.rangeRequest.Revision) {
-		// Reservations for the wait would limit such reads to a few hundred at once.
-		go r.readAndFinish(identity, false)
-	} else {
+	if !r.mayFetchValues() {
 		r.readAndFinish(identity, r.hasPassedBarrier)
+	} else if !r.runWithWaitMemory(func() { r.readColdAndFinish(identity) }) {
+		r.finish(nil, errTooManyRequests)
+	}
+}
+
+func (r *asyncRead) mayFetchValues() bool {
+	store := r.server.state.Store()
+	return store.IsPartial() && (!r.isSingleKey() || store.MayFetchValue(r.rangeRequest.Key, r.rangeRequest.Revision))
+}
+
+// readColdAndFinish reserves no response for one key, which would limit such reads to a few hundred at once.
+func (r *asyncRead) readColdAndFinish(identity auth.Identity) {
+	if !r.tryFinishSmallRead(identity, false) {
+		r.finish(r.execute(r.Context, identity))
 	}
 }
 
 // readAndFinish leaves the write of a small response to callBatch.runWorker if isOnWorker is set.
 func (r *asyncRead) readAndFinish(identity auth.Identity, isOnWorker bool) {
+	if !r.tryFinishSmallRead(identity, isOnWorker) {
+		r.finishBlocking(func(ctx context.Context) (response, error) { return r.execute(ctx, identity) })
+	}
+}
+
+func (r *asyncRead) tryFinishSmallRead(identity auth.Identity, isOnWorker bool) (isFinished bool) {
 	if r.isSingleKey() && r.server.canReadWithoutReservation(r.Context, r.rangeRequest.Key) {
 		var buffer *state.RangeBuffer
 		if r.transport != nil { // It encodes the response before finish returns.
@@ -180,10 +197,10 @@ func (r *asyncRead) readAndFinish(identity auth.Identity, isOnWorker bool) {
 				r.transport.DeferFlush()
 			}
 			r.finish(result, convertFetchRefusal(err))
-			return
+			return true
 		}
 	}
-	r.finishBlocking(func(ctx context.Context) (response, error) { return r.execute(ctx, identity) })
+	return false
 }
 
 func (r *asyncRead) execute(ctx context.Context, identity auth.Identity) (result response, err error) {

@@ -9,12 +9,17 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
-const partialPollInterval = 100 * time.Millisecond
+const (
+	partialPollInterval = 100 * time.Millisecond
+	// fetchWaitBytes is the stack and the iterator of a read that waits for a value.
+	fetchWaitBytes = 24 << 10
+)
 
 var errPartialState = status.Error(codes.Unavailable, "tailrace: this call needs all data, and the member is still downloading it; `tailrace status` shows the time left")
 
@@ -27,6 +32,20 @@ func (r *asyncRead) prefetchValues() {
 	if identity, err := r.server.authorizeLocally(r.Context, (*auth.State).CheckAuthenticated); err == nil {
 		go r.server.state.PrefetchRange(identity, proto.CloneOf(request)) // The call may end first.
 	}
+}
+
+// runWithWaitMemory runs wait on a new goroutine, or returns false if the connection has no memory for that.
+// Calls that wait for a partial state leave half of the memory for requests to other calls.
+func (c *asyncCall) runWithWaitMemory(wait func()) (hasStarted bool) {
+	account := &budget.GetClient(c.Context).Requests
+	if account.IsPoolContended() || !account.TryCharge(fetchWaitBytes) {
+		return false
+	}
+	go func() {
+		defer account.Release(fetchWaitBytes)
+		wait()
+	}()
+	return true
 }
 
 // convertFetchRefusal reports a read beyond the budget of ranged GETs as an overload, because clientv3 repeats

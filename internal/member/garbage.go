@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/budget"
@@ -17,6 +18,7 @@ const (
 	// runtimeBytes is the memory of the runtime beside the heap and the stacks.
 	runtimeBytes       = 64 << 20
 	heapSampleInterval = 100 * time.Millisecond
+	liveSampleCount    = 50
 	trimInterval       = 2 * time.Second
 )
 
@@ -45,6 +47,7 @@ func adjustHeapLimit(ctx context.Context, memory budget.Memory) {
 	}
 	maxForeignBytes := (memory.CacheBytes-mvcc.GetHeapCacheSize(memory.CacheBytes))*5/4 + runtimeBytes/2
 	var trimmedAt time.Time
+	var recentLiveBytes []int64
 	ticker := time.NewTicker(heapSampleInterval)
 	defer ticker.Stop()
 	for limit := int64(0); ctx.Err() == nil; <-ticker.C {
@@ -56,6 +59,8 @@ func adjustHeapLimit(ctx context.Context, memory budget.Memory) {
 			trimmedAt = time.Now()
 		}
 		next := selectHeapLimit(memory, int64(liveBytes), foreignBytes)
+		recentLiveBytes = append(recentLiveBytes[max(len(recentLiveBytes)+1-liveSampleCount, 0):], int64(liveBytes))
+		budget.SetHeapCeiling(selectHeapCeiling(memory, slices.Min(recentLiveBytes), foreignBytes))
 		if next > limit+limit/32 || next < limit-limit/32 { // Each change stops the world.
 			limit = next
 			debug.SetMemoryLimit(limit)
@@ -75,8 +80,16 @@ func readAnonymousBytes() int64 {
 // caches make a small process. Above that the limit follows liveBytes, up to what
 // the budget leaves beside foreignBytes, the memory of the C allocator.
 func selectHeapLimit(memory budget.Memory, liveBytes, foreignBytes int64) int64 {
+	return min(max(mvcc.GetHeapCacheSize(memory.CacheBytes)+memory.CacheBytes*11/20, liveBytes*3/2+runtimeBytes), getMaxHeapBytes(memory, foreignBytes))
+}
+
+// selectHeapCeiling takes the least of the recent live heaps, because a late collection counts all that was allocated during it as live.
+func selectHeapCeiling(memory budget.Memory, minLiveBytes, foreignBytes int64) int64 {
+	return min(2*selectHeapLimit(memory, minLiveBytes, foreignBytes), getMaxHeapBytes(memory, foreignBytes)+memory.ProcessBytes/32)
+}
+
+// getMaxHeapBytes leaves a margin, because the limit is soft: the heap passes it while a collection lacks CPU time.
+func getMaxHeapBytes(memory budget.Memory, foreignBytes int64) int64 {
 	heapCacheBytes := mvcc.GetHeapCacheSize(memory.CacheBytes)
-	// The limit is soft: the heap passes it while a collection lacks CPU time.
-	maxBytes := max(memory.ProcessBytes-memory.ProcessBytes/16-max(memory.CacheBytes-heapCacheBytes, foreignBytes), heapCacheBytes+runtimeBytes/2)
-	return min(max(heapCacheBytes+memory.CacheBytes*11/20, liveBytes*3/2+runtimeBytes), maxBytes)
+	return max(memory.ProcessBytes-memory.ProcessBytes/16-max(memory.CacheBytes-heapCacheBytes, foreignBytes), heapCacheBytes+runtimeBytes/2)
 }

@@ -55,6 +55,7 @@ func (m *member) runSpaceMonitor(ctx context.Context, g *generation) {
 	var conditions map[spaceCondition]bool
 	for isRunning := true; isRunning; isRunning = sleep(ctx, spaceInterval) {
 		m.updateLeaseLimit(g)
+		m.clients.FitPools(g.State().LeaseCount())
 		space, err := measureSpace(g.State())
 		if err != nil {
 			continue // A failure of the disk ends the generation, which reports it.

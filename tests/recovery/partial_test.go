@@ -335,3 +335,31 @@ func TestReadsBeyondFetchBudgetAreRefusedWithoutRetries(t *testing.T) {
 	cancelReads()
 	require.NoError(t, reads.Wait())
 }
+
+// These reads share one fetch, so only their memory limits them.
+func TestWaitingReadsAreRefusedBeyondTheirMemory(t *testing.T) {
+	f := startPartialFixture(t, 1)
+	member := f.Members[0]
+	member.ServeFlags = append(member.ServeFlags, "--memory-mib", "256")
+	member.Wipe()
+	member.Start()
+	member.WaitReady()
+	client, reader := member.NewClient(), pb.NewKVClient(member.NewClient().ActiveConnection())
+	f.holdsRanges.Store(true)
+	readContext, cancelReads := context.WithCancel(t.Context())
+	var reads errgroup.Group
+	var refusalCount atomic.Int64
+	for index := range 2000 {
+		reads.Go(func() error {
+			request := &pb.RangeRequest{Key: []byte(formatLargeKey(index % 7 * largeValueCount / 7)), Serializable: true}
+			if _, err := reader.Range(readContext, request); errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests) {
+				refusalCount.Add(1)
+			}
+			return nil
+		})
+	}
+	testassert.WaitUntil(t, "a read is refused", func() bool { return refusalCount.Load() > 0 })
+	testassert.RequireOK(client.Put(t.Context(), "key", newLargeValue(0)+newLargeValue(1)+newLargeValue(2)))(t)
+	cancelReads()
+	require.NoError(t, reads.Wait())
+}

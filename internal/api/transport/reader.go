@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/base/cacheline"
 	"github.com/nilvane/tailrace/internal/base/renewalpath"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
@@ -43,6 +44,14 @@ type frameParser struct {
 	block     []byte
 	isInBlock bool
 }
+
+const (
+	minBulkInputBytes = 8 << 10
+	// inputCopyCount is how often a large write is copied on its way into the log and the database.
+	inputCopyCount = 8
+)
+
+var joinBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 var parserPool = sync.Pool{New: func() any {
 	parser := new(frameParser)
@@ -77,6 +86,10 @@ func (c *connection) PauseInput(bufferedBytes int) {
 // ConsumeInput implements netpoll.Handler. It handles the frames that data completes, and then sends all
 // replies in one write. It does not retain data.
 func (c *connection) ConsumeInput(data []byte) (isOpen bool) {
+	isBulk := len(data) >= minBulkInputBytes
+	if isBulk {
+		budget.PaceAllocation(int64(len(data)) * inputCopyCount)
+	}
 	r, slot := &c.reader, c.acquireReadSlot(len(data))
 	if r.frameParser == nil {
 		r.frameParser = parserPool.Get().(*frameParser)
@@ -93,7 +106,14 @@ func (c *connection) ConsumeInput(data []byte) (isOpen bool) {
 		}
 		r.prefaceLength, data = r.prefaceLength+length, data[length:]
 	}
-	if r.partial != nil {
+	isJoined := r.partial != nil && isBulk
+	if isJoined {
+		// A TLS record is shorter than a full frame, so a new buffer for each would triple the garbage of a large request.
+		joined := joinBufferPool.Get().(*[]byte)
+		defer joinBufferPool.Put(joined)
+		*joined = append(append((*joined)[:0], r.partial...), data...)
+		data = *joined
+	} else if r.partial != nil {
 		data = append(r.partial, data...)
 	}
 	dataLength := len(data)
@@ -111,6 +131,8 @@ func (c *connection) ConsumeInput(data []byte) (isOpen bool) {
 	switch {
 	case len(data) == 0 || c.phase >= phaseClosing:
 		r.partial = nil
+	case isJoined:
+		r.partial = append(r.partial[:0], data...)
 	case r.partial != nil && len(data) == dataLength:
 		r.partial = data
 	default:

@@ -41,7 +41,7 @@ type Memory struct {
 	ApplyBytes int64
 	// WatchWindowBytes covers the recent events that watchers share.
 	WatchWindowBytes int64
-	// LeaseCount is the number of leases that fit in what the other parts leave free.
+	// LeaseCount is the number of leases for which Clients.FitPools can make room.
 	LeaseCount int64
 	Clients    ClientLimits
 }
@@ -69,8 +69,7 @@ func DivideMemory(totalBytes, cacheBytes int64) Memory {
 	processBytes := totalBytes - totalBytes/16 - 48<<20
 	defaultCacheBytes := min(max(totalBytes*3/8-96<<20, totalBytes-4<<30, 32<<20), totalBytes/2, maxDefaultCacheBytes)
 	cacheBytes = min(cmp.Or(cacheBytes, defaultCacheBytes), processBytes-max(minWorkingBytes, processBytes/8))
-	// The parts add up to all of workingBytes. No pool fills, because each client
-	// leaves more free than it holds, and that remainder is the garbage collector's headroom.
+	// The parts add up to all of workingBytes. Clients.FitPools makes room for leases and for the garbage collector.
 	workingBytes := processBytes - cacheBytes
 	connectionBytes := workingBytes / 4
 	return Memory{

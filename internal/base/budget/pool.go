@@ -26,7 +26,9 @@ const (
 
 // pool is memory that the accounts of all connections share.
 type pool struct {
-	capacityBytes int64
+	// capacityBytes is nominalBytes, unless Clients.FitPools has lowered it.
+	capacityBytes atomic.Int64
+	nominalBytes  int64
 	usedBytes     atomic.Int64
 	// excessWriteBytes is the sum of Client.ExcessWriteBytes, in the pool for responses.
 	excessWriteBytes atomic.Int64
@@ -43,10 +45,19 @@ type pool struct {
 }
 
 func newPool(capacityBytes int64) *pool {
-	return &pool{capacityBytes: capacityBytes, released: make(chan struct{}), sharedBuffers: sharedBuffers{referenceCounts: map[bufferKey]int{}}}
+	p := &pool{nominalBytes: capacityBytes, released: make(chan struct{}), sharedBuffers: sharedBuffers{referenceCounts: map[bufferKey]int{}}}
+	p.capacityBytes.Store(capacityBytes)
+	return p
 }
 
-func (p *pool) getFreeBytes() int64 { return p.capacityBytes - p.usedBytes.Load() }
+func (p *pool) limitReservation(byteCount int64) int64 {
+	if capacityBytes := p.capacityBytes.Load(); capacityBytes < p.nominalBytes {
+		return min(byteCount, capacityBytes/4*3)
+	}
+	return byteCount
+}
+
+func (p *pool) getFreeBytes() int64 { return p.capacityBytes.Load() - p.usedBytes.Load() }
 
 func (p *pool) getReleaseSignal() <-chan struct{} {
 	p.mutex.Lock()
@@ -90,7 +101,7 @@ func isWithinShare(heldBytes, freeBytes int64) bool {
 
 // limitFreeBytes keeps a share at a third of the pool, although the pool counts a shared buffer only once.
 func (a *Account) limitFreeBytes(heldBytes, freeBytes int64) int64 {
-	return min(freeBytes, a.pool.capacityBytes-getPooledBytes(heldBytes))
+	return min(freeBytes, a.pool.capacityBytes.Load()-getPooledBytes(heldBytes))
 }
 
 func (a *Account) isHostWithinShare(heldBytes, freeBytes int64) bool {
@@ -122,7 +133,7 @@ func (a *Account) TryCharge(byteCount int64) bool {
 		change := getPooledBytes(heldBytes+byteCount) - getPooledBytes(heldBytes)
 		if change > 0 {
 			usedBytes := a.pool.usedBytes.Load()
-			freeBytes := a.pool.capacityBytes - usedBytes
+			freeBytes := a.pool.capacityBytes.Load() - usedBytes
 			sharedBytes := a.limitFreeBytes(heldBytes, freeBytes)
 			if a.pool.prefersSmallCharges && byteCount <= maxSmallChargeBytes {
 				sharedBytes += sharedBytes / 4
@@ -164,7 +175,9 @@ func (a *Account) reserveInTurn(ctx context.Context, byteCount int64, turn chan 
 	defer a.pool.waiterCount.Add(-1)
 	for ctx.Err() == nil {
 		released := a.pool.getReleaseSignal()
-		if a.TryCharge(byteCount) {
+		// The pool may have shrunk below byteCount since the caller chose it.
+		if awaitedBytes := a.pool.limitReservation(byteCount); a.TryCharge(awaitedBytes) {
+			a.Charge(byteCount - awaitedBytes)
 			return nil
 		}
 		var starvedCount int64
@@ -190,19 +203,21 @@ func (a *Account) IsWithinShare() bool {
 // IsFarBeyondShare reports whether the account, without the caller's ownBytes, holds clearly more than
 // the largest share, which is a third of the pool. It implies that IsWithinShare is false.
 func (a *Account) IsFarBeyondShare(ownBytes int64) bool {
-	return getPooledBytes(a.heldBytes.Load()-ownBytes) > a.pool.capacityBytes/8*3
+	return getPooledBytes(a.heldBytes.Load()-ownBytes) > a.pool.capacityBytes.Load()/8*3
 }
 
 // IsOverdrawn reports whether Charge has taken the pool far past its capacity, and this account has a part in that.
 func (a *Account) IsOverdrawn() bool {
-	return a.heldBytes.Load() > allowanceBytes && a.pool.getFreeBytes() < -a.pool.capacityBytes/2
+	return a.heldBytes.Load() > allowanceBytes && a.pool.getFreeBytes() < -a.pool.capacityBytes.Load()/2
 }
 
 // IsPoolFull reports whether Charge has used up the pool.
 func (a *Account) IsPoolFull() bool { return a.pool.getFreeBytes() <= 0 }
 
 // IsPoolContended reports whether more than half of the pool is used.
-func (a *Account) IsPoolContended() bool { return a.pool.getFreeBytes() < a.pool.capacityBytes/2 }
+func (a *Account) IsPoolContended() bool {
+	return a.pool.getFreeBytes() < a.pool.capacityBytes.Load()/2
+}
 
 // GetStallTimeout returns how long a call may hold the account's memory while
 // its client neither sends nor reads. Zero stands for no limit, because nobody needs the memory.
@@ -221,4 +236,4 @@ func (a *Account) GetStallTimeout() time.Duration {
 }
 
 // GetCapacity returns the size of the pool.
-func (a *Account) GetCapacity() int64 { return a.pool.capacityBytes }
+func (a *Account) GetCapacity() int64 { return a.pool.capacityBytes.Load() }

@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
 const (
@@ -181,6 +183,7 @@ var blobBlocks = sync.Pool{New: func() any { return new(blobBlock) }}
 // loadValue copies the value of v into v.value, reusing its capacity, and
 // reports whether it could. The store must stay open meanwhile.
 func (r *blobReader) loadValue(v *version) bool {
+	budget.PaceAllocation(int64(v.valueSize)) // The caller reads the value through Pebble otherwise.
 	if v.location == 0 {
 		return false
 	}
