@@ -41,6 +41,7 @@ func (m *member) startDiskAlarm(ctx context.Context, g *generation) (stop func()
 	m.updateLeaseLimit(g)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { g.runIdleEntries(ctx) })
+	tasks.Go(func() { m.runSpaceQueries(ctx) })
 	tasks.Go(func() { m.runAlarmUpdates(ctx, g) })
 	tasks.Go(func() { m.runSpaceMonitor(ctx, g) })
 	tasks.Go(func() { m.runAlarmCompactions(ctx, g) })
@@ -66,6 +67,18 @@ func (g *generation) commitEmptyEntry(ctx context.Context) error {
 	defer cancel()
 	_, err := g.Replica.Propose(ctx, command.Command{LeaseExpire: &command.LeaseExpire{}})
 	return err
+}
+
+// runSpaceQueries is a task of its own, because runAlarmUpdates waits for the store.
+func (m *member) runSpaceQueries(ctx context.Context) {
+	space := &m.peers.space
+	for sleep(ctx, diskSampleInterval) {
+		isShort := m.disk.isShort.Load()
+		space.servesWithSpace.Store(!isShort && !m.registry.IsStandby())
+		space.updateQueries(isShort, m.peers.sendToAll)
+	}
+	space.servesWithSpace.Store(false)
+	space.updateQueries(false, nil)
 }
 
 // runAlarmUpdates keeps the alarm active exactly while every serving member is short.
@@ -95,6 +108,8 @@ func (m *member) runAlarmUpdates(ctx context.Context, g *generation) {
 			}
 			readAt, recordInterval = time.Now(), min(max(recordInterval*5/4, minRecordInterval), maxRecordInterval)
 			needsAlarm = !peers.mayHaveSpace(m.registry.GetRecords(), m.id, m.store.EstimateTime(), pastPosition, commitEmptyEntry)
+			// An answer only prevents the alarm. A peer with space lifts it itself.
+			needsAlarm = needsAlarm && (g.State().HasDiskAlarm() || !m.peers.space.mayHavePeerWithSpace())
 		}
 		if needsAlarm == g.State().HasDiskAlarm() || needsAlarm && !isAssessed {
 			continue

@@ -19,6 +19,7 @@ import (
 type peerLinks struct {
 	log    atomic.Pointer[log.Log]
 	tagKey tagKeySharing
+	space  spaceExchange
 	// listener gets the messages between the members' API servers.
 	listener atomic.Pointer[api.Listener]
 	// download is nil unless the current state was opened partial.
@@ -41,6 +42,10 @@ func (p *peerLinks) start(config peer.Config, onConnect func(memberID uint64)) (
 		} else if api.IsPeerMessage(message) {
 			if listener := p.listener.Load(); listener != nil {
 				listener.ReceivePeerMessage(memberID, message)
+			}
+		} else if isSpaceMessage(message) {
+			if answer := p.space.receiveMessage(memberID, message); answer != nil {
+				p.transport.Send(memberID, answer)
 			}
 		} else if backfill.IsPeerMessage(message) {
 			if download := p.download.Load(); download != nil {

@@ -1,6 +1,6 @@
 # 4.24 One short disk and a write outage raise NOSPACE and compact all history
 
-Status: the compaction is fixed. Brief wrong alarms remain; an attempt failed and was undone
+Status: fixed where the members have peer links
 
 ## Found by
 
@@ -23,18 +23,19 @@ and two separate alarms passed a first version of the second rule, which sampled
 
 ## What remains
 
-In that case, and if the shortage begins late in an outage, the alarm is still raised until a member with space lifts it, repeatedly in the first case. Puts are refused meanwhile.
+In that case, and if the shortage began late in an outage, release 0.4 still raised the alarm until a member with space lifted it. A short member now asks its linked peers twice a second whether they serve with space, and raises no alarm while one has said so within 3 s.
+Without peer links, a shortage that begins late in an outage can still raise a brief alarm.
+
 An attempt counted a lift as a silent peer's space for 35 s. Another independent tester (a model) showed that it missed lifts, and that beside a killed member's record, `alarm disarm` removed a needed alarm for 38 s. It was undone.
-Counting every linked peer as one with space was rejected without a trial: such a peer cannot report its own shortage either, so all disks could fill without an alarm. A report over the peer links is untried.
-`TestPeerWithSpaceButNoStorePreventsTheAlarm` in `tests/resources` is expected to fail.
+Counting every linked peer as one with space was rejected without a trial: such a peer cannot report its own shortage either, so all disks could fill without an alarm.
 
 ## Cost
 
-The alarm follows the crash of the last member with space 5-15 s later. Its first compaction is a second later, or 10 s later beside the record of a crashed member.
+The alarm follows the crash of the last member with space 5-15 s later, and any shortage up to 0.5 s later. Its first compaction is a second later, or 10 s later beside the record of a crashed member.
 
 ## Test
 
-`peerspace_test.go` in `internal/member`, and `TestMemberWithSpaceLiftsAlarmWithoutCompaction` in `tests/resources`.
+`peerspace_test.go` in `internal/member`, and `TestMemberWithSpaceLiftsAlarmWithoutCompaction` and `TestPeerWithSpaceButNoStorePreventsTheAlarm` in `tests/resources`.
 
 ## Testers' runs
 

@@ -2,17 +2,14 @@ package resources
 
 import (
 	"encoding/json"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/replica/registry"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -34,5 +31,5 @@ func TestPeerWithSpaceButNoStorePreventsTheAlarm(t *testing.T) {
 
 	log := short.ReadLog()
 	require.NotContains(t, log, "compacted the history")
-	assert.Zero(knownbug.ExpectFailure(t, "4.24"), strings.Count(log, "puts and lease grants are refused"))
+	require.NotContains(t, log, "puts and lease grants are refused")
 }
