@@ -17,6 +17,9 @@ Attempts take their share one by one, so a link that becomes slow repeats only t
 
 **Wrong guess:** the first target was the fastest duration plus 1 s. If each response took 3 s on a fast link, the window grew by only a third in each round trip, and 64 chunks took 30 s of simulated time.
 
+**Second wrong guess:** each ranged GET doubled its own timeout, and queued its chunks after a failure. At 400 KB/s, 24 ranges each had to fail in turn, so nothing arrived for 47 s of simulated time, and the others dropped the checkpoint.
+The ranges now share one timeout, and a large one that times out queues no chunk. Open also reports its bytes in the member's record, which holds the checkpoint only while it shows progress.
+
 The background download had two related faults, found by reading. Its window counted chunks and sampled only full ones, so it stayed at two with files under 2 MiB. It now weighs chunks by size, and compares durations within classes of size.
 It also took a store that had become slower for a queue, for 4,096 chunks. It now accepts the new latency once the window is at one chunk.
 One throttled request in 250 ms halved the budget of ranged GETs and queued a whole chunk. The budget now falls by the fraction that was throttled. Fetches for apply have their own window, and an eighth of the slots.
@@ -28,9 +31,10 @@ One throttled request in 250 ms halved the budget of ranged GETs and queued a wh
 | The event log in Open | Fetched exactly, at once |
 | The event log in a watch, a compaction or a proof | A read-ahead that doubles, across files |
 | The values of a sorted range, and of a small range from the key lists | Fetched together |
-| The branch of a transaction that the prefetch had ruled out | Skipped only for the key of its single comparison |
+| The value after the last of a limited range, which apply reads too | Prefetched |
 | Ranges of over 256 keys in a write | Prefetched up to apply's own limits |
 
 No prefetch is complete: a transaction that takes the head of a queue needs a value that only the one before it uncovers, and the budget allows only 3,800 GETs a second.
 So the download adds up the time in which apply waits while the link has room. After 1 s, and another for each 8 GB, it downloads everything at full speed until the member has caught up.
+It does the same, and drops its prefetches, once those have taken a sixth of the data. Without that rule, 40,000 puts with `prev_kv` made a link of 2 MB/s carry 152 MB for a plain download of 108.
 Starting so at once was not built: the replay of the reference load needs few values, and would share its link with 12 GB.

@@ -19,6 +19,8 @@ const (
 	partialPollInterval = 100 * time.Millisecond
 	// fetchWaitBytes is the stack and the iterator of a read that waits for a value.
 	fetchWaitBytes = 24 << 10
+	// A write is harder for its client to repeat than a read.
+	maxProposalReadAttempts = 2
 )
 
 var errPartialState = status.Error(codes.Unavailable, "tailrace: this call needs all data, and the member is still downloading it; `tailrace status` shows the time left")
@@ -46,6 +48,32 @@ func (c *asyncCall) runWithWaitMemory(wait func()) (hasStarted bool) {
 		wait()
 	}()
 	return true
+}
+
+// fetchValues is stageValues.
+func (w *asyncWrite) fetchValues() error {
+	s, account := w.server, &budget.GetClient(w.Context).Requests
+	list, needsExecution := s.state.ListProposalValues(&w.proposal)
+	if list.Len() == 0 && !needsExecution {
+		return nil
+	}
+	if !account.TryCharge(fetchWaitBytes) {
+		return errTooManyRequests
+	}
+	defer account.Release(fetchWaitBytes)
+	if err := list.FetchValues(mvcc.FetchForProposal); err != nil || !needsExecution {
+		return err
+	}
+	// Its ranges share the budget of reads. It holds no reservation afterwards.
+	ctx := context.WithValue(w.Context, longCallKey{}, true)
+	return runRead(ctx, func(int64) (err error) {
+		for range maxProposalReadAttempts {
+			if err = s.state.ReadProposalValues(s.withScanTurns(ctx), &w.proposal); !errors.Is(err, mvcc.ErrValueUnavailable) || errors.Is(err, mvcc.ErrFetchBudgetExceeded) {
+				break
+			}
+		}
+		return err
+	})
 }
 
 // convertFetchRefusal reports a read beyond the budget of ranged GETs as an overload, because clientv3 repeats

@@ -70,7 +70,7 @@ func (w *asyncWrite) waitAndAdvance(stage writeStage) {
 	case stageResponseSize:
 		err = w.confirmResponseSize()
 	case stageValues:
-		err = convertFetchRefusal(w.server.state.FetchValues(&w.proposal))
+		err = convertFetchRefusal(w.fetchValues())
 	default:
 		err = w.reserveResponseShare()
 	}

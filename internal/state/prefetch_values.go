@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 
@@ -28,17 +27,6 @@ func (m *Machine) PrefetchValues(commands []command.Command, needsResults bool) 
 	}).StartFetches(mvcc.FetchAhead)
 }
 
-// MayFetchValues reports whether FetchValues may have to wait.
-func (m *Machine) MayFetchValues(c *command.Command) bool {
-	return m.store.IsPartial() && (c.Txn != nil || c.Put.GetIgnoreValue() || c.Put.GetPrevKv() || c.DeleteRange.GetPrevKv())
-}
-
-// FetchValues precedes the proposal of c on a partial database, and may return mvcc.ErrValueUnavailable.
-// Apply could not give up on a value, so all later writes and renewals would wait for it.
-func (m *Machine) FetchValues(c *command.Command) error {
-	return m.listValues(func(p *valuePrefetcher) { p.prefetchCommand(c, true) }).FetchValues(mvcc.FetchForProposal)
-}
-
 // PrefetchRange starts to fetch the values that a partial database needs to answer a client's request. It does not wait for them.
 func (m *Machine) PrefetchRange(identity auth.Identity, request *pb.RangeRequest) {
 	m.listValues(func(p *valuePrefetcher) {
@@ -62,6 +50,8 @@ type valuePrefetcher struct {
 	view        *mvcc.View
 	permissions *auth.State
 	list        mvcc.FetchList
+	// skipsRanges leaves out all but single keys.
+	skipsRanges bool
 
 	// The remaining fields belong to one request.
 	identity      auth.Identity
@@ -72,11 +62,13 @@ type valuePrefetcher struct {
 
 func (p *valuePrefetcher) prefetchCommand(c *command.Command, needsResults bool) {
 	p.identity, p.needsResponse = c.Identity, needsResults || c.RequestID != ""
-	const branchCount = 2
-	p.responseWork, p.compareWork = work{keys: branchCount * maxInlineKeys, bytes: branchCount * maxStoredResponseBytes}, maxCompareScan
+	p.responseWork, p.compareWork = work{keys: maxInlineKeys, bytes: maxStoredResponseBytes}, maxCompareScan
 	p.prefetchPut(c.Put)
 	p.prefetchDeleteRange(c.DeleteRange)
 	p.prefetchTxn(c.Txn)
+	if c.Compact != nil && p.permissions.CheckAdmin(c.Identity) == nil {
+		p.view.AddEventsAfter(&p.list, c.Compact.Revision)
+	}
 }
 
 func (p *valuePrefetcher) canRead(key, end []byte) bool {
@@ -85,7 +77,7 @@ func (p *valuePrefetcher) canRead(key, end []byte) bool {
 
 // addValues takes up to limit keys, or all if that is 0, from remaining.
 func (p *valuePrefetcher) addValues(keys mvcc.Query, limit int64, remaining *work) {
-	if remaining.keys < 0 || remaining.bytes < 0 {
+	if remaining.keys < 0 || remaining.bytes < 0 || p.skipsRanges && len(keys.End) != 0 {
 		return
 	}
 	limit = cmp.Or(max(limit, 0), math.MaxInt64)
@@ -110,13 +102,25 @@ func (p *valuePrefetcher) prefetchDeleteRange(request *pb.DeleteRangeRequest) {
 	}
 }
 
+// getAppliedLimit includes the key after the last, whose value scanAndCountForResponse reads too.
+func getAppliedLimit(request *pb.RangeRequest) int64 {
+	if request.Limit <= 0 {
+		return 0
+	}
+	return min(request.Limit, math.MaxInt32) + 1
+}
+
+func returnsStoredValues(request *pb.RangeRequest) bool {
+	return request != nil && !request.CountOnly && (!request.KeysOnly || request.SortTarget == pb.RangeRequest_VALUE)
+}
+
 func (p *valuePrefetcher) prefetchRange(request *pb.RangeRequest) {
-	if request == nil || !p.needsResponse || request.CountOnly || request.KeysOnly && request.SortTarget != pb.RangeRequest_VALUE || !p.canRead(request.Key, request.RangeEnd) {
+	if !returnsStoredValues(request) || !p.needsResponse || p.skipsRanges && len(request.RangeEnd) != 0 || !p.canRead(request.Key, request.RangeEnd) {
 		return
 	}
 	switch keys := newStoreQuery(request); {
 	case command.IsKeyOrdered(request) && !command.HasRevisionFilter(request):
-		p.addValues(keys, request.Limit, &p.responseWork)
+		p.addValues(keys, getAppliedLimit(request), &p.responseWork)
 	case request.SortTarget == pb.RangeRequest_VALUE || request.Limit <= 0:
 		p.addValues(keys, 0, &p.responseWork)
 	default:
@@ -140,10 +144,12 @@ func (p *valuePrefetcher) prefetchSorted(request *pb.RangeRequest) {
 	}
 }
 
+// prefetchTxn skips the branch that the present state rules out.
 func (p *valuePrefetcher) prefetchTxn(request *pb.TxnRequest) {
 	if request == nil {
 		return
 	}
+	maySucceed, mayFail := true, false
 	for _, compare := range request.Compare {
 		if !p.canRead(compare.Key, compare.RangeEnd) {
 			return
@@ -153,46 +159,29 @@ func (p *valuePrefetcher) prefetchTxn(request *pb.TxnRequest) {
 		} else if needsValue(compare) {
 			p.addValues(mvcc.Query{Key: compare.Key, End: compare.RangeEnd}, 0, &p.compareWork)
 		}
+		if needsValue(compare) || len(compare.RangeEnd) != 0 || !p.needsResponse {
+			mayFail = true
+		} else if current, err := p.view.Get(compare.Key, true); err != nil || !matchCompare(compare, current) {
+			maySucceed, mayFail = false, true
+		}
 	}
-	var successKey, failureKey []byte
-	if key, holds := p.predictCompare(request); holds {
-		failureKey = key
-	} else {
-		successKey = key
+	// The branch of an undecided comparison may never run, so its ranges wait until apply reads them.
+	skippedRanges := p.skipsRanges
+	p.skipsRanges = skippedRanges || maySucceed && mayFail
+	if maySucceed {
+		p.prefetchBranch(request.Success)
 	}
-	p.prefetchBranch(request.Success, successKey)
-	if len(request.Compare) > 0 {
-		p.prefetchBranch(request.Failure, failureKey)
+	if mayFail {
+		p.prefetchBranch(request.Failure)
 	}
+	p.skipsRanges = skippedRanges
 }
 
-// predictCompare returns the key of a transaction's only comparison and its present result, or a nil key.
-// The other branch runs only after a write of that key, so the value that a failed compare-and-swap reads is local.
-func (p *valuePrefetcher) predictCompare(request *pb.TxnRequest) (key []byte, holds bool) {
-	if !p.needsResponse || len(request.Compare) != 1 || needsValue(request.Compare[0]) || len(request.Compare[0].RangeEnd) != 0 {
-		return nil, false
-	}
-	compare := request.Compare[0]
-	current, err := p.view.Get(compare.Key, true)
-	if err != nil {
-		return nil, false
-	}
-	return compare.Key, matchCompare(compare, current)
-}
-
-// prefetchBranch skips the operations on the newest version of writtenKey, unless that is nil.
-func (p *valuePrefetcher) prefetchBranch(operations []*pb.RequestOp, writtenKey []byte) {
-	isWritten := func(key, end []byte) bool { return writtenKey != nil && len(end) == 0 && bytes.Equal(key, writtenKey) }
+func (p *valuePrefetcher) prefetchBranch(operations []*pb.RequestOp) {
 	for _, operation := range operations {
-		if read := operation.GetRequestRange(); read.GetRevision() > 0 || !isWritten(read.GetKey(), read.GetRangeEnd()) {
-			p.prefetchRange(read)
-		}
-		if put := operation.GetRequestPut(); put.GetIgnoreValue() || !isWritten(put.GetKey(), nil) {
-			p.prefetchPut(put)
-		}
-		if deletion := operation.GetRequestDeleteRange(); !isWritten(deletion.GetKey(), deletion.GetRangeEnd()) {
-			p.prefetchDeleteRange(deletion)
-		}
+		p.prefetchRange(operation.GetRequestRange())
+		p.prefetchPut(operation.GetRequestPut())
+		p.prefetchDeleteRange(operation.GetRequestDeleteRange())
 		p.prefetchTxn(operation.GetRequestTxn())
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
 // getReturnedRange returns the read that the response to one operation holds, or nil. At most one argument is set.
@@ -64,24 +65,31 @@ func (m *Machine) MayExceedResponseSize(c *command.Command, maxBytes int64) bool
 // CheckResponseSize returns ErrResponseTooLarge if ReadResponse would fail for c, were it applied
 // now. It leaves every other refusal to apply.
 func (m *Machine) CheckResponseSize(ctx context.Context, c *command.Command, maxBytes int64) error {
+	err := m.executeOnView(ctx, c, min(maxBytes, maxDeferredResponseBytes), noKeyLimit, func(operation *pb.RequestOp) *pb.RequestOp { return operation })
+	if errors.Is(err, ErrResponseTooLarge) || errors.Is(err, mvcc.ErrStorage) || errors.Is(err, mvcc.ErrClosed) {
+		return err
+	}
+	return ctx.Err()
+}
+
+// executeOnView reads what the response to c would hold, were it applied now, with each operation passed through convert.
+func (m *Machine) executeOnView(ctx context.Context, c *command.Command, maxBytes, keyLimit int64, convert func(*pb.RequestOp) *pb.RequestOp) error {
 	view, err := m.store.NewView()
 	if err != nil {
 		return err
 	}
 	defer view.Close()
-	q, permissions := m.newReadQuery(ctx, view, min(maxBytes, maxDeferredResponseBytes)), m.Auth()
+	q, permissions := m.newReadQuery(ctx, view, maxBytes), m.Auth()
+	q.budget.keyLimit = keyLimit
 	var operations []*pb.RequestOp
 	err = q.visitChosenOperations(newRootOperation(c), func(key, end []byte) error { return permissions.CheckRead(c.Identity, key, end) },
 		func(operation *pb.RequestOp) { operations = append(operations, operation) })
 	changes := &overlay{Reader: q.reader, baseRevision: view.Stats().Revision}
 	q.reader = changes
 	for index := 0; index < len(operations) && err == nil && q.budget.examine(lookupCost); index++ {
-		err = q.fillResponse(changes, operations[index], newOperationResponse(operations[index]))
+		err = q.fillResponse(changes, convert(operations[index]), newOperationResponse(operations[index]))
 	}
-	if err = q.finishRead(err); errors.Is(err, ErrResponseTooLarge) {
-		return err
-	}
-	return ctx.Err()
+	return q.finishRead(err)
 }
 
 // visitChosenOperations visits the puts, deletions and ranges that operation would execute, up to the first denied read.

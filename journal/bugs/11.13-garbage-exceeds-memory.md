@@ -14,7 +14,9 @@ The memory limit of the Go runtime is soft. While a collection lacks CPU time, r
 
 ## Fix
 
-Reads of values and large input call `budget.PaceAllocation`, which looks at the heap about once for each MiB. Above the budget, the caller waits for a collection. PEAKS
+Reads of values and large input call `budget.PaceAllocation`, which looks at the heap about once for each MiB. Above the budget, the caller waits for a collection. The same six runs then peaked at 319-414 MiB.
+
+**Wrong guess:** a ceiling at the budget, or at twice the present heap limit, left the peaks at 442-466 MiB. A late collection counts all that was allocated during it as live, which raised that limit. The ceiling now follows the least live heap of 5 s.
 
 ## Test
 

@@ -26,7 +26,10 @@ That alone leaves a race: when the store begins to fail, each member may have pr
 
 **Cost:** the first write that needs a remote value takes one more store latency, which the commit used to overlap in part.
 
-**What remains:** a partial member still waits if the store fails it and no linked peer downloads the same checkpoint. It then lags, and its clients leave for the proposer, which has the value.
+**What remains:** apply still waits for as long as the store fails in three cases. A member has no linked peer with the same checkpoint; its clients then leave for the proposer.
+A concurrent write changes what a command reads, in the one commit during which the store begins to fail. Or an automatic compaction reads a part of the event log, which is the first to be downloaded, before it has arrived.
+
+The first version listed values by rules of its own, and an independent check by a model found it both too wide ([22.1](22.1-untaken-branch-uses-budget.md)) and too narrow ([22.2](22.2-unlisted-value-stops-writes.md)).
 
 ## Test
 

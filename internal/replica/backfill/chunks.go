@@ -159,6 +159,8 @@ type Progress struct {
 	RemainingTime time.Duration
 	// RangeCount counts the ranged GETs, and RefusalCount the fetches that failed with mvcc.ErrValueUnavailable.
 	RangeCount, RefusalCount int64
+	// RangeBytes is what ranged GETs have delivered.
+	RangeBytes int64
 	// WriterStallTime is how long apply has waited for one value.
 	WriterStallTime time.Duration
 }
@@ -170,7 +172,7 @@ func (d *Download) GetProgress() Progress {
 	q := &d.chunks
 	progress := Progress{
 		RemainingBytes: q.remainingBytes, UnallocatedBytes: d.unallocatedBytes.Load(),
-		RangeCount: d.ranges.requestCount.Load(), RefusalCount: d.ranges.refusalCount.Load(),
+		RangeCount: d.ranges.requestCount.Load(), RefusalCount: d.ranges.refusalCount.Load(), RangeBytes: d.ranges.deliveredBytes.Load(),
 	}
 	if doneBytes := q.enabledBytes - q.remainingBytes; q.isEnabled && doneBytes > 0 {
 		progress.RemainingTime = time.Duration(float64(d.config.Scheduler.Now()-q.enabledAt) * float64(q.remainingBytes) / float64(doneBytes))

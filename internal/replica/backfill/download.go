@@ -174,7 +174,7 @@ func (d *Download) startRequests() (delay time.Duration, isFinished bool) {
 	}
 	for d.exchange.responses = nil; d.chunks.remainingFileCount > 0; {
 		now := d.config.Scheduler.Now()
-		request, isLinkFull := d.ranges.findNext()
+		request, isLinkFull := d.ranges.findNext(d.stall.dropsPrefetches())
 		d.stall.observeWriter(now, d.ranges.writerCount > 0 && !isLinkFull)
 		var fullSpeedBytes int64
 		if d.stall.needsFullSpeed() && !isLinkFull {
@@ -191,6 +191,9 @@ func (d *Download) startRequests() (delay time.Duration, isFinished bool) {
 			d.chunks.markStarted(chunk, now)
 			d.startTask(func() error { return d.downloadChunk(chunk, fullSpeedBytes > 0) })
 		} else {
+			if request.priority == mvcc.FetchAhead {
+				d.stall.prefetchBytes -= request.getSize()
+			}
 			transfer := d.ranges.markStarted(request)
 			d.startTask(func() error { return d.downloadRange(request, transfer) })
 		}

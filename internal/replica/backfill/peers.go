@@ -20,8 +20,6 @@ const (
 	// The time between two requests to peers for one range doubles between these.
 	minPeerDelay = 250 * time.Millisecond
 	maxPeerDelay = 2 * time.Second
-	// A range above maxEarlyPeerBytes goes to peers only after a failure, because its delay may be that of a full link.
-	maxEarlyPeerBytes = 64 << 10
 	// maxPeerResponseBytes bounds the responses to one request, by the number of peers that receive it.
 	maxPeerResponseBytes = 8 << 20
 	// For peerPreferenceTime after a peer has been faster than the store, a request goes to peers at once.
@@ -152,7 +150,7 @@ func waitForLatch(ctx context.Context, tasks scheduler.Scheduler, latch schedule
 func (d *Download) askPeers(request *rangeRequest, isLate bool) (hasPeers bool) {
 	d.mutex.Lock()
 	peers, isPreferred := d.exchange.peers, d.config.Scheduler.Now() < d.exchange.preferredUntil
-	needsPeers := !request.isFinished && (request.failureCount > 0 || (isLate || isPreferred) && request.getSize() <= maxEarlyPeerBytes)
+	needsPeers := !request.isFinished && (request.failureCount > 0 || (isLate || isPreferred) && request.getSize() <= maxSmallRangeBytes)
 	d.mutex.Unlock()
 	if peers == nil || !needsPeers {
 		return peers != nil

@@ -19,7 +19,9 @@ const (
 	// Other fetches leave the writer's this fraction of both limits.
 	writerReserveDivisor = 8
 	maxUnitsPerRange     = 256
-	// maxQueuedPrefetches bounds the memory of mvcc.FetchAhead and mvcc.FetchForProposal.
+	// The delay of a range above maxSmallRangeBytes may be that of a slow link.
+	maxSmallRangeBytes = 64 << 10
+	// maxQueuedPrefetches bounds the memory of mvcc.FetchAhead.
 	maxQueuedPrefetches = 64 << 10
 	// A client's fetch is refused at once if it would wait maxClientQueueDelay for the budget, because it holds a slot of admission.
 	maxClientQueueDelay = 500 * time.Millisecond
@@ -29,14 +31,16 @@ const (
 	// An attempt may also take latencyFactor times the store's latency, up to maxLatency.
 	maxLatency    = 4 * time.Second
 	latencyFactor = 3
-	// nominalRangeRate is the bytes a second that a first attempt allows for. Each failure halves it.
+	// nominalRangeRate is the bytes a second that the timeout of an attempt allows for. Each step of rangeQueue.slowness halves it.
 	nominalRangeRate  = 1 << 20
+	maxSlowness       = 6
 	minRetryDelay     = 25 * time.Millisecond
 	maxRetryDoublings = 5
 )
 
 var (
 	errNoResponse   = fmt.Errorf("the object store has not answered within %v", clientTimeout)
+	errTimedOut     = errors.New("a request to the object store has timed out")
 	errNoRequest    = errors.New("the range needed no request")
 	errWrongContent = errors.New("the response of the object store does not match its checksum")
 )
@@ -69,6 +73,7 @@ type rangeQueue struct {
 	runningCount               int
 	runningBytes               int64
 	requestCount, refusalCount atomic.Int64
+	slowness, deliveredBytes   atomic.Int64
 	// writerCount calls of Fetch wait with mvcc.FetchForWriter. The last such call began or ended at writerActiveAt.
 	writerCount    int
 	writerActiveAt time.Duration
@@ -85,11 +90,19 @@ func (q *rangeQueue) getWindow(request *rangeRequest) *retry.Window {
 }
 
 // findNext returns nil if no request may start. isLinkFull is set if the ranges leave the link no room for chunks.
-func (q *rangeQueue) findNext() (next *rangeRequest, isLinkFull bool) {
+func (q *rangeQueue) findNext(dropsPrefetches bool) (next *rangeRequest, isLinkFull bool) {
 	isLinkFull = q.runningBytes >= minBulkBytes
 	for priority, requests := range q.waiting {
-		for len(requests) > 0 && !requests[0].isWaiting(mvcc.FetchPriority(priority)) {
-			requests = requests[1:]
+		for ; len(requests) > 0; requests = requests[1:] {
+			if first := requests[0]; !first.isWaiting(mvcc.FetchPriority(priority)) {
+				continue
+			} else if dropsPrefetches && first.priority == mvcc.FetchAhead {
+				q.finishRequest(first, mvcc.ErrFetchBudgetExceeded)
+			} else if first.file.isLocal(first.start, first.end) {
+				q.finishRequest(first, nil)
+			} else {
+				break
+			}
 		}
 		if q.waiting[priority] = requests; len(requests) == 0 {
 			continue
@@ -230,9 +243,15 @@ func (d *Download) requestExtent(extent mvcc.Extent, priority mvcc.FetchPriority
 }
 
 func (d *Download) isQueueFull(priority mvcc.FetchPriority) bool {
-	waitingCount := len(d.ranges.requests) - d.ranges.runningCount
-	return (priority == mvcc.FetchAhead || priority == mvcc.FetchForProposal) && waitingCount >= maxQueuedPrefetches ||
-		priority == mvcc.FetchForClient && float64(waitingCount) >= d.budget.rate*maxClientQueueDelay.Seconds()
+	waitingCount, maxClientCount := len(d.ranges.requests)-d.ranges.runningCount, d.budget.rate*maxClientQueueDelay.Seconds()
+	switch priority {
+	case mvcc.FetchAhead:
+		return waitingCount >= maxQueuedPrefetches
+	case mvcc.FetchForProposal: // It precedes the reads, and leaves them half of the queue.
+		return float64(len(d.ranges.waiting[priority])) >= maxClientCount/2
+	default:
+		return priority == mvcc.FetchForClient && float64(waitingCount) >= maxClientCount
+	}
 }
 
 // downloadRange makes one attempt. It returns only errors of the local disk.
@@ -247,7 +266,7 @@ func (d *Download) downloadRange(request *rangeRequest, transfer retry.Transfer)
 	d.ranges.runningBytes -= request.getSize()
 	if isThrottled {
 		d.budget.throttledCount++
-	} else if storeErr != nil && !request.hasQueuedChunks {
+	} else if storeErr != nil && !request.hasQueuedChunks && !request.mayBlameLink(storeErr) {
 		request.hasQueuedChunks, d.chunks.urgent = true, appendChunks(d.chunks.urgent, request.file, request.start, request.end)
 	}
 	retryDelay := minRetryDelay << min(request.failureCount, maxRetryDoublings)
@@ -273,6 +292,11 @@ func (d *Download) downloadRange(request *rangeRequest, transfer retry.Transfer)
 	return nil
 }
 
+// mayBlameLink reports whether a longer timeout may cure err. Chunks would then only add to the load.
+func (r *rangeRequest) mayBlameLink(err error) bool {
+	return errors.Is(err, errTimedOut) && r.getSize() > maxSmallRangeBytes && r.failureCount < maxRetryDoublings
+}
+
 // finishRequest does nothing if a peer has been faster.
 func (q *rangeQueue) finishRequest(request *rangeRequest, err error) {
 	if !request.isFinished {
@@ -282,9 +306,18 @@ func (q *rangeQueue) finishRequest(request *rangeRequest, err error) {
 	}
 }
 
+// observeLargeRange lets all ranges learn from one, which ran at the slowness used.
+func (q *rangeQueue) observeLargeRange(used int64, hasTimedOut, wasFast bool) {
+	if hasTimedOut {
+		q.slowness.CompareAndSwap(used, min(used+2, maxSlowness))
+	} else if wasFast {
+		q.slowness.CompareAndSwap(used, max(used-1, 0))
+	}
+}
+
 // getAttemptTimeout grows only with the size, so that an outage leaves the timeout of a small range short.
-func (d *Download) getAttemptTimeout(request *rangeRequest) time.Duration {
-	transferTime := time.Duration(request.getSize()) * time.Second / nominalRangeRate << min(request.failureCount, maxRetryDoublings)
+func (d *Download) getAttemptTimeout(request *rangeRequest, slowness int64) time.Duration {
+	transferTime := time.Duration(request.getSize()) * time.Second / nominalRangeRate << slowness
 	return max(attemptTimeout, latencyFactor*min(d.config.Repository.GetStoreLatency(), maxLatency)) + transferTime
 }
 
@@ -299,16 +332,24 @@ func (d *Download) fillRange(request *rangeRequest, transfer retry.Transfer) (st
 	content := make([]byte, key.getSize())
 	// An earlier process may have written the units.
 	if file.readAt(content, key.start) != nil || !file.matchesUnits(content, key.start) {
-		ctx, cancel := d.config.Scheduler.WithTimeout(d.ctx, transfer.ExtendTimeout(d.getAttemptTimeout(request)))
+		slowness, startTime := d.ranges.slowness.Load(), d.config.Scheduler.Now()
+		timeout := transfer.ExtendTimeout(d.getAttemptTimeout(request, slowness))
+		ctx, cancel := d.config.Scheduler.WithTimeout(d.ctx, timeout)
 		defer cancel()
 		d.ranges.requestCount.Add(1)
 		transferErr = d.config.Repository.ReadUnverifiedRange(ctx, file.stored, key.start, content)
-		if hasTimedOut = ctx.Err() != nil; transferErr != nil {
+		if hasTimedOut = transferErr != nil && ctx.Err() != nil; key.getSize() > maxSmallRangeBytes {
+			d.ranges.observeLargeRange(slowness, hasTimedOut, transferErr == nil && d.config.Scheduler.Now()-startTime < timeout/4)
+		}
+		if hasTimedOut {
+			return errTimedOut, nil
+		} else if transferErr != nil {
 			return fmt.Errorf("the object store fails: %w", transferErr), nil
 		}
 		if !file.matchesUnits(content, key.start) {
 			return errWrongContent, nil
 		}
+		d.ranges.deliveredBytes.Add(key.getSize())
 		return nil, file.storeUnits(content, key.start)
 	}
 	file.markUnitsLocal(key.start, key.end)

@@ -8,6 +8,8 @@ const (
 	baseStallLimit = time.Second
 	// Each stallBytesPerSecond of holes add a second, which is an eighth of their download at 1 GB/s.
 	stallBytesPerSecond = 8e9
+	// The same holds once prefetches have taken one of prefetchDivisor parts of the holes, because the chunks repeat those bytes.
+	prefetchDivisor = 6
 	// minBulkBytes of ranges in flight use the link about as well as chunks do.
 	minBulkBytes = 4 << 20
 )
@@ -16,10 +18,12 @@ const (
 type stallMeter struct {
 	limit, total, observedAt time.Duration
 	isStalled, hasCaughtUp   bool
+	// prefetchBytes is what the prefetches may still take.
+	prefetchBytes int64
 }
 
 func newStallMeter(remainingBytes int64) stallMeter {
-	return stallMeter{limit: baseStallLimit + time.Duration(float64(remainingBytes)/stallBytesPerSecond*float64(time.Second))}
+	return stallMeter{prefetchBytes: remainingBytes / prefetchDivisor, limit: baseStallLimit + time.Duration(float64(remainingBytes)/stallBytesPerSecond*float64(time.Second))}
 }
 
 func (m *stallMeter) observeWriter(now time.Duration, isStalled bool) {
@@ -29,7 +33,11 @@ func (m *stallMeter) observeWriter(now time.Duration, isStalled bool) {
 	m.isStalled, m.observedAt = isStalled, now
 }
 
-func (m *stallMeter) needsFullSpeed() bool { return !m.hasCaughtUp && m.total >= m.limit }
+func (m *stallMeter) needsFullSpeed() bool {
+	return !m.hasCaughtUp && m.total >= m.limit || m.dropsPrefetches()
+}
+
+func (m *stallMeter) dropsPrefetches() bool { return !m.hasCaughtUp && m.prefetchBytes < 0 }
 
 // MarkCaughtUp ends a download at full speed, because the member now shares its link with clients.
 func (d *Download) MarkCaughtUp() {

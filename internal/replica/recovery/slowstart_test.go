@@ -12,6 +12,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -21,16 +22,17 @@ func (f *fixture) requireProposal(member *testMember, proposal command.Command) 
 	require.NoError(f.t, result.Err)
 }
 
-// Open needs all stored responses, which here take the link for many times the timeout of a ranged GET.
-func TestSlowLinkCarriesStoredResponsesOnce(t *testing.T) {
-	const valueBytes, putCount, linkRate = 512 << 10, 32, 2e6
+const responseBytes, responseCount = 512 << 10, 32
+
+// runWithStoredResponses starts a wiped member on a slow link. Its Open needs all stored responses.
+func runWithStoredResponses(t *testing.T, linkRate simlink.Rate, test func(f *fixture, whole, wiped *testMember)) {
 	t.Parallel()
 	runSimulation(t, 1, 0, func(f *fixture) {
 		f.chunkSize = 256 << 10
 		whole := f.addMember()
 		f.writeUntil(whole, "the member serves", func() bool { return whole.replica != nil })
-		for index := range putCount {
-			value := make([]byte, valueBytes)
+		for index := range responseCount {
+			value := make([]byte, responseBytes)
 			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
 			f.requireProposal(whole, command.Command{RequestID: fmt.Sprint(index), Put: &pb.PutRequest{Key: []byte("key"), Value: value, PrevKv: true}})
 		}
@@ -38,11 +40,26 @@ func TestSlowLinkCarriesStoredResponsesOnce(t *testing.T) {
 		f.writeUntil(whole, "two checkpoints follow", func() bool { return whole.replica.State().Catalog().GetNewest().ID >= lastID+2 })
 		wiped := f.addMember()
 		wiped.client.Link.SetRate(linkRate)
+		test(f, whole, wiped)
+	})
+}
+
+func TestOpenThatOutlastsTheLogRetentionKeepsItsCheckpoint(t *testing.T) {
+	runWithStoredResponses(t, 400e3, func(f *fixture, whole, wiped *testMember) {
+		startTime := f.Now()
+		f.writeUntil(whole, "the wiped member serves", func() bool { return wiped.replica != nil })
+		require.Greater(t, f.Now()-startTime, 5*logRetention)
+		require.Less(t, wiped.client.Link.CountReceivedBytes(), int64(responseBytes*responseCount*3/2))
+	})
+}
+
+func TestSlowLinkCarriesStoredResponsesOnce(t *testing.T) {
+	runWithStoredResponses(t, 2e6, func(f *fixture, _, wiped *testMember) {
 		for deadline := f.Now() + 5*time.Minute; wiped.replica == nil; f.sleepFor(100 * time.Millisecond) {
 			require.Less(t, f.Now(), deadline)
 		}
 		require.True(t, wiped.replica.State().Store().IsPartial())
-		require.Less(t, wiped.client.Link.CountReceivedBytes(), int64(valueBytes*putCount*5/4))
+		require.Less(t, wiped.client.Link.CountReceivedBytes(), int64(responseBytes*responseCount*5/4))
 	})
 }
 
@@ -82,19 +99,60 @@ func TestReplayThatWaitsForManyValuesDownloadsAtFullSpeed(t *testing.T) {
 			return &simstore.Outcome{ResponseDelay: roundTrip}
 		}
 		f.writeUntil(whole, "the wiped member serves", func() bool { return wiped.replica != nil })
-		t.Log(f.Now() - startTime)
 		require.Less(t, f.Now()-startTime, keyCount/6*roundTrip, "simulated time")
+	})
+}
+
+// fetchProposalValues does what package api does before a proposal.
+func (f *partialFixture) fetchProposalValues(proposal command.Command) error {
+	machine := f.partial.replica.State()
+	require.True(f.t, machine.MayFetchValues(&proposal))
+	list, needsExecution := machine.ListProposalValues(&proposal)
+	if err := list.FetchValues(mvcc.FetchForProposal); err != nil || !needsExecution {
+		return err
+	}
+	return machine.ReadProposalValues(f.ctx, &proposal)
+}
+
+func newRangeOperation(request *pb.RangeRequest) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
+}
+
+func TestProposalFetchesWhatItsOwnDeletionUncovers(t *testing.T) {
+	runPartialFixture(t, func(f *partialFixture) {
+		proposal := command.Command{RequestID: "pop", Txn: &pb.TxnRequest{Success: []*pb.RequestOp{
+			{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: formatLargeKey(0), RangeEnd: formatLargeKey(10)}}},
+			newRangeOperation(&pb.RangeRequest{Key: []byte("large-"), RangeEnd: []byte("large."), Limit: 1}),
+		}}}
+		require.NoError(f.t, f.fetchProposalValues(proposal))
+		f.outcome = &simstore.Outcome{Err: simstore.ErrConnectionReset}
+		f.requireProposal(f.partial, proposal)
+	})
+}
+
+func TestOtherBranchCostsOneFetchAndFailsTheWriteOnlyInAnOutage(t *testing.T) {
+	runPartialFixture(t, func(f *partialFixture) {
+		proposal := command.Command{Txn: &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: []byte("absent"), Target: pb.Compare_VERSION}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("other")}}}},
+			Failure: []*pb.RequestOp{newRangeOperation(&pb.RangeRequest{Key: []byte("large-"), RangeEnd: []byte("large.")})},
+		}}
+		initialCount := f.partial.replica.GetDownloadProgress().RangeCount
+		require.NoError(f.t, f.fetchProposalValues(proposal))
+		f.requireProposal(f.partial, proposal)
+		require.Equal(f.t, initialCount+1, f.partial.replica.GetDownloadProgress().RangeCount)
+		f.outcome = &simstore.Outcome{Err: simstore.ErrConnectionReset}
+		require.ErrorIs(f.t, f.fetchProposalValues(proposal), mvcc.ErrValueUnavailable)
 	})
 }
 
 func TestValuesAreFetchedBeforeTheProposal(t *testing.T) {
 	runPartialFixture(t, func(f *partialFixture) {
-		machine, proposal, slow := f.partial.replica.State(), command.Command{Txn: newDependentTxn()}, f.outcome
-		require.True(f.t, machine.MayFetchValues(&proposal))
+		proposal, slow := command.Command{Txn: newDependentTxn()}, f.outcome
 		f.outcome = &simstore.Outcome{Err: simstore.ErrConnectionReset}
-		require.ErrorIs(f.t, machine.FetchValues(&proposal), mvcc.ErrValueUnavailable)
+		require.ErrorIs(f.t, f.fetchProposalValues(proposal), mvcc.ErrValueUnavailable)
 		f.outcome = slow
-		require.NoError(f.t, machine.FetchValues(&proposal))
+		require.NoError(f.t, f.fetchProposalValues(proposal))
 		f.outcome = &simstore.Outcome{Err: simstore.ErrConnectionReset}
 		f.requireDependentTxn(f.partial)
 		f.finishDownload(1)
@@ -119,7 +177,7 @@ func TestDeniedRequestsFetchNothing(t *testing.T) {
 		machine.PrefetchRange(guest, request)
 		proposal := command.Command{Identity: guest, Txn: newDependentTxn()}
 		machine.PrefetchValues([]command.Command{proposal}, true)
-		require.NoError(f.t, machine.FetchValues(&proposal))
+		require.NoError(f.t, f.fetchProposalValues(proposal))
 		require.Equal(f.t, initialCount, countRanges())
 		machine.PrefetchRange(auth.Identity{User: auth.RootName}, request)
 		require.Greater(f.t, countRanges(), initialCount)

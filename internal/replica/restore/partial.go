@@ -16,6 +16,8 @@ import (
 // maxBackfillDelay is how long the replay has the link to itself, unless it keeps waiting for remote values.
 const maxBackfillDelay = 10 * time.Second
 
+const openReportInterval = time.Second
+
 // openWithDownload opens a database. If it is partial, the caller must close the download too.
 func (d *Database) openWithDownload(ctx context.Context, options state.Options) (*state.Machine, *backfill.Download, error) {
 	// The download outlives ctx, so that a member that stops can finish the calls in flight.
@@ -33,6 +35,7 @@ func (d *Database) openWithDownload(ctx context.Context, options state.Options) 
 			download.Stop()
 		}
 	})
+	defer d.startOpenReports(ctx, download)()
 	d.config.UpdateProgress(func(progress *registry.Progress) { progress.RestoringCheckpointID = download.Manifest().ID })
 	options.Partial = download
 	machine, err := state.Open(options)
@@ -41,6 +44,25 @@ func (d *Database) openWithDownload(ctx context.Context, options state.Options) 
 		return nil, nil, cmp.Or(d.recordSuspectChunk(download), ctx.Err(), err)
 	}
 	return machine, download, nil
+}
+
+// startOpenReports shows the ranged GETs of Open in this member's record, which holds the checkpoint only while it shows progress.
+func (d *Database) startOpenReports(ctx context.Context, download *backfill.Download) (stop func()) {
+	ctx, cancel := d.config.Scheduler.WithCancel(ctx)
+	group, ctx := scheduler.NewGroup(ctx, d.config.Scheduler)
+	group.Go(func() error {
+		for size := download.Manifest().GetSize(); d.config.Scheduler.Sleep(ctx, openReportInterval) == nil; {
+			current := download.GetProgress()
+			d.config.UpdateProgress(func(progress *registry.Progress) {
+				progress.RestoredBytes = uint64(min(size-current.RemainingBytes+current.RangeBytes, size))
+			})
+		}
+		return nil
+	})
+	return func() {
+		cancel()
+		_ = group.Wait() // The task returns no error.
+	}
 }
 
 // closeWithDownload stops download, which may be nil, first, because a task of machine may wait for it.

@@ -116,8 +116,9 @@ func findBlobReader(source rowSource) *blobReader {
 
 // FetchList holds the blocks of some values that are not local.
 type FetchList struct {
-	store   *Store
-	extents []Extent
+	store    *Store
+	extents  []Extent
+	isListed map[Extent]bool
 }
 
 // AddValues adds to list the values that a read of query needs, until visit returns false.
@@ -131,15 +132,40 @@ func (v *View) AddValues(list *FetchList, query Query, visit func(valueSize int6
 		if found.location == 0 && len(query.End) == 0 && !found.hasValue() {
 			found, err = v.store.findVersion(v.source, key, revision, true) // The head cache may lack the location.
 		}
-		if extent, isRemote := v.store.blobs.findRemoteExtent(found.location); isRemote && (list.IsEmpty() || list.extents[len(list.extents)-1] != extent) {
-			list.store, list.extents = v.store, append(list.extents, extent)
+		if extent, isRemote := v.store.blobs.findRemoteExtent(found.location); isRemote {
+			list.addExtent(v.store, extent)
 		}
 		return visit(int64(found.valueSize)), err
 	}))
 }
 
-// IsEmpty reports whether all values were local.
-func (l *FetchList) IsEmpty() bool { return len(l.extents) == 0 }
+// AddEventsAfter adds to list the part of the event log that Batch.Compact fetches for revision.
+func (v *View) AddEventsAfter(list *FetchList, revision int64) {
+	if revision <= v.stats.CompactedRevision || revision >= v.stats.Revision {
+		return
+	}
+	rows, err := v.source.NewIter(&pebble.IterOptions{LowerBound: formatChunkKey(revision+1, 0), UpperBound: []byte{tableEvents + 1}})
+	if err == nil {
+		rows.First()
+		for _, extent := range v.store.blobs.listRemoteExtents(rows, minLogReadAheadBytes) {
+			list.addExtent(v.store, extent)
+		}
+		closeIterator(rows, &err)
+	}
+	_ = v.store.fail(err) // The failure is reported through Err.
+}
+
+func (l *FetchList) addExtent(store *Store, extent Extent) {
+	if l.isListed == nil {
+		l.store, l.isListed = store, map[Extent]bool{}
+	}
+	if !l.isListed[extent] {
+		l.extents, l.isListed[extent] = append(l.extents, extent), true
+	}
+}
+
+// Len returns the number of extents.
+func (l *FetchList) Len() int { return len(l.extents) }
 
 // StartFetches does not block.
 func (l *FetchList) StartFetches(priority FetchPriority) {
@@ -150,7 +176,7 @@ func (l *FetchList) StartFetches(priority FetchPriority) {
 
 // FetchValues returns nil once all values are local, and otherwise the error of PartialFiles.Fetch.
 func (l *FetchList) FetchValues(priority FetchPriority) error {
-	if l.IsEmpty() {
+	if l.Len() == 0 {
 		return nil
 	}
 	return l.store.fetchExtents(l.extents, priority)

@@ -115,3 +115,19 @@ func TestPrefetchedVersionsTakeOneRoundTrip(t *testing.T) {
 	}
 	require.Equal(t, 1, download.roundTripCount)
 }
+
+func TestCompactionReadsOnlyListedEvents(t *testing.T) {
+	store, download := openPartialStore(t, 500, 500)
+	var list FetchList
+	openTestView(t, store).AddEventsAfter(&list, 250)
+	require.NoError(t, list.FetchValues(FetchForProposal))
+	require.Positive(t, list.Len())
+	download.roundTripCount = 0
+	batch, err := store.NewBatch()
+	require.NoError(t, err)
+	require.NoError(t, batch.Compact(250))
+	roundTripCount := download.roundTripCount // In a deterministic store, Commit also runs the collector.
+	_, err = batch.Commit()
+	require.NoError(t, err)
+	require.Zero(t, roundTripCount)
+}
