@@ -32,7 +32,9 @@ func startSecureFixture(t *testing.T) (f *fixture, requestedAt time.Duration) {
 	f.tlsConfig = authority.NewClientConfig(nil)
 	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, 1000)))(t)
 	f.enableAuth(t)
-	return f, scheduler.System{}.Now()
+	requestedAt = scheduler.System{}.Now()
+	waitUntil(t, func() bool { return f.isPathClear(requestedAt) }) // It needs a sample of the input.
+	return f, requestedAt
 }
 
 // loginAndRenew does what a client does after it has lost its connection.
