@@ -12,10 +12,10 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
-// openBuckets returns one prefix in each of count buckets of one server.
-func openBuckets(t *testing.T, count int) (server *teststore.Server, stores []objectstore.Backend) {
+// openBuckets returns one prefix in each of four buckets of one server.
+func openBuckets(t *testing.T) (server *teststore.Server, stores []objectstore.Backend) {
 	server = teststore.Start(t, teststore.Devstore)
-	for index := range count {
+	for index := range 4 {
 		store := server.Open(t, "s3://bucket-"+string(rune('a'+index))+"/prod")
 		require.NoError(t, store.CreateBucket(t.Context()))
 		stores = append(stores, store)
@@ -24,7 +24,7 @@ func openBuckets(t *testing.T, count int) (server *teststore.Server, stores []ob
 }
 
 func TestSeparateLogHasVersionThatOlderReleasesRefuse(t *testing.T) {
-	_, stores := openBuckets(t, 4)
+	_, stores := openBuckets(t)
 	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], generateIdentity(t)))
 	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[3], nil, generateIdentity(t)))
 	for index, expected := range []string{`"format_version": 2`, `"format_version":2`, `"format_version":2`, `"format_version": 1`} {
@@ -40,7 +40,7 @@ func TestSeparateLogHasVersionThatOlderReleasesRefuse(t *testing.T) {
 }
 
 func TestUnusableLogStoresGetNoMarker(t *testing.T) {
-	server, stores := openBuckets(t, 4)
+	server, stores := openBuckets(t)
 	require.NoError(t, stores[3].Put(t.Context(), "foreign", nil))
 	for expected, logStores := range map[string][]objectstore.Backend{
 		"not empty":     {stores[1], stores[3]},
@@ -55,7 +55,7 @@ func TestUnusableLogStoresGetNoMarker(t *testing.T) {
 }
 
 func TestReplacementAndRotationKeepEachOthersChange(t *testing.T) {
-	_, stores := openBuckets(t, 4)
+	_, stores := openBuckets(t)
 	identity := generateIdentity(t)
 	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], identity))
 	expected := testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t).Log
@@ -82,7 +82,7 @@ func FuzzDecodeLogLayout(f *testing.F) {
 }
 
 func TestEarlierIncarnationCannotChangeIdentity(t *testing.T) {
-	_, stores := openBuckets(t, 4)
+	_, stores := openBuckets(t)
 	identity := generateIdentity(t)
 	identity.Origin = cluster.Origin{MoveID: 2, SealPosition: 9, TargetURL: stores[0].Location().String()}
 	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], identity))

@@ -1,6 +1,6 @@
 # 1.92 A starved move into log stores may not catch up
 
-Status: open
+Status: fixed
 
 ## Found by
 
@@ -8,20 +8,20 @@ Status: open
 
 ## How it showed
 
-In 2 of 5 runs the command was still copying at the test's timeout, at about 100 entries a second. Nothing was lost.
+In 2 of 5 runs the command was still copying at the test's timeout, at about 100 entries a second. Nothing was lost. `TestTruncationOvertakesMove` failed in the same way, without log stores.
 
 ## Cause
 
-Each copy takes two PUTs and two checks of the markers, so a round was seldom short enough for the seal.
+Each copy took two PUTs in turn and two checks of the markers. A round copied its checkpoints one after the other, while the log waited. And the seal waited for a round of under 2 s, which a slow host never has.
 
 ## Fix
 
-None. With `--put-budget 40` on the members, 5 of 5 runs passed. The copies could share their checks, as reads do.
+The copy writes both log stores at once, copies checkpoints in batches, and follows the log meanwhile. Rounds that no longer shrink may take up to 8 s. [The decision](../move-ownership.md#converging-on-a-slow-host) has the details.
 
 ## Cost
 
-None.
+On such a host, writes pause for longer than the usual few seconds.
 
 ## Test
 
-That test, which passed its two runs on all cores.
+Those two tests, unchanged.

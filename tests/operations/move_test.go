@@ -3,6 +3,7 @@ package operations_test
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,31 @@ func TestRepeatedMoveComparesEachLogStore(t *testing.T) {
 	f.restartMember(targetURL)
 }
 
+// TestRepeatedMoveRefillsPartlyDeletedTarget interrupts the deletion of a target whose move was decided, but had no seal.
+func TestRepeatedMoveRefillsPartlyDeletedTarget(t *testing.T) {
+	f := startMoveFixture(t)
+	f.member.ServeFlags = []string{"--checkpoint-interval", "200ms"}
+	f.member.Restart()
+	testassert.WaitUntil(t, "a checkpoint is retained", func() bool {
+		f.putKeys(1, "value")
+		return len(f.listKeys(sourceURL, "checkpoints/retained/")) > 0
+	})
+	f.member.Stop()
+	f.interruptMove()
+	source, target := f.store.Open(t, sourceURL), f.store.Open(t, targetURL)
+	clusterID := testassert.RequireOK(cluster.Load(t.Context(), source))(t).ClusterID
+	_, moveID, err := cluster.FindMoveReservation(t.Context(), target, clusterID, sourceURL)
+	require.NoError(t, err)
+	testassert.RequireOK(cluster.DecideMove(t.Context(), source, cluster.Move{ID: moveID, ClusterID: clusterID, TargetURL: targetURL, MinSealPosition: 15}))(t)
+
+	chunkKeys := slices.DeleteFunc(f.listKeys(targetURL, "checkpoints/data/"), func(key string) bool { return strings.HasSuffix(key, ".json") })
+	require.NoError(t, target.Delete(t.Context(), append(chunkKeys, logformat.FormatKey(3))...))
+	f.requireSuccess(formatMove(sourceURL, targetURL)...)
+	assert.NotRegexp(t, "missing|damaged", f.requireSuccess("verify", "--store", targetURL, "--work-dir", t.TempDir()))
+	assert.Contains(t, f.listKeys(targetURL, logformat.KeyPrefix), logformat.FormatKey(3))
+	f.restartMember(targetURL)
+}
+
 func TestOutageDuringCopyLeavesBothLogStoresComplete(t *testing.T) {
 	f := startMoveFixture(t)
 	var failureCount atomic.Int32
@@ -101,6 +127,24 @@ func TestAbandonedCommandWritesNothingInDeletedTarget(t *testing.T) {
 	})
 	assert.Contains(t, f.requireFailure(formatMove(sourceURL, targetURL, endpoint)...), "no longer reserved")
 	assert.Empty(t, f.listKeys(targetURL, ""))
+}
+
+func TestMoveSealsNothingForDeletedTarget(t *testing.T) {
+	f := startMoveFixture(t)
+	deleteTarget := sync.OnceFunc(func() { f.deletePrefixes(targetURL) })
+	var hasSealed atomic.Bool
+	endpoint := f.startGateway(func(request *http.Request) int {
+		switch {
+		case isPutBelow(request, sourceURL, cluster.MoveKey):
+			deleteTarget()
+		case isPutBelow(request, sourceURL, logformat.KeyPrefix):
+			hasSealed.Store(true)
+		}
+		return 0
+	})
+	assert.Contains(t, f.requireFailure(formatMove(sourceURL, targetURL, endpoint)...), "no longer reserved")
+	require.False(t, hasSealed.Load())
+	f.putKeys(1, "value")
 }
 
 func TestNewPrefixInsideOldOneIsRefused(t *testing.T) {

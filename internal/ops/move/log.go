@@ -53,8 +53,10 @@ func (c *logCopier) skipCopied(ctx context.Context) error {
 	if c.source.Identity.IsSeeded {
 		c.nextPosition++ // The seed's own position has no entry.
 	}
-	// From the start of a long log, the listings below take minutes, and writes may be waiting.
-	c.nextPosition, c.nextSegment = max(c.nextPosition, c.source.Move.MinSealPosition), c.source.Move.CopiedSegmentCount
+	// From the start of a long log, the listings below take minutes. They are needed until the seal, because an operator may have begun to delete the target.
+	if c.source.SealPosition != 0 {
+		c.nextPosition, c.nextSegment = max(c.nextPosition, c.source.Move.MinSealPosition), c.source.Move.CopiedSegmentCount
+	}
 	if err := c.skipRetired(ctx); err != nil {
 		return err
 	}

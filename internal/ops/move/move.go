@@ -235,7 +235,7 @@ func (p *Plan) copyCluster(ctx context.Context, target retry.Store, reservation 
 	identity.Log = cluster.LogLayout{}
 	log := &logCopier{source: p.Source, target: logstore.New(target, identity), targetStore: target, window: window, progress: &p.progress}
 	repository := checkpoint.NewRepository(scheduler.System{}, target.Store, target.Clock, identity.ClusterID, p.config.Logger)
-	checkpoints, err := checkpoint.StartTransfer(ctx, p.Source.Repository, repository, window, p.progress.addObject)
+	checkpoints, err := checkpoint.StartTransfer(ctx, p.Source.Repository, repository, p.Source.SealPosition != 0, window, p.progress.addObject)
 	if err != nil {
 		return identity, err
 	}
@@ -278,7 +278,7 @@ func (p *Plan) copyCluster(ctx context.Context, target retry.Store, reservation 
 	if err != nil {
 		return identity, err
 	}
-	return p.cutOver(ctx, move, log, checkpoints)
+	return p.cutOver(ctx, move, reservation, log, checkpoints)
 }
 
 // openLogStores returns each log store of the target as a log of its own. The source has decided each position,
@@ -307,13 +307,8 @@ func (p *Plan) checkMarker(ctx context.Context, index int) error {
 func (p *Plan) decideMove(ctx context.Context, reservation cluster.Reservation, proposal cluster.Move) (cluster.Move, error) {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return p.checkStopReports(groupContext) })
-	group.Go(func() error { return addLocation(p.config.Target, reservation.ConfirmOwnership(groupContext)) })
+	group.Go(func() error { return p.confirmNewPrefixes(groupContext, reservation) })
 	group.Go(func() error { return p.Source.LogStore.CheckIdentity(groupContext) })
-	for index := range p.config.LogStores {
-		group.Go(func() error {
-			return retry.DoBounded(groupContext, func(ctx context.Context) error { return p.checkMarker(ctx, index) })
-		})
-	}
 	if err := group.Wait(); err != nil {
 		return cluster.Move{}, err
 	}
@@ -322,6 +317,18 @@ func (p *Plan) decideMove(ctx context.Context, reservation cluster.Reservation, 
 		move, err = cluster.DecideMove(ctx, p.config.Source, proposal)
 	}
 	return move, addLocation(p.config.Source, err)
+}
+
+// confirmNewPrefixes returns nil if the target and its log stores are still this move's.
+func (p *Plan) confirmNewPrefixes(ctx context.Context, reservation cluster.Reservation) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return addLocation(p.config.Target, reservation.ConfirmOwnership(ctx)) })
+	for index := range p.config.LogStores {
+		group.Go(func() error {
+			return retry.DoBounded(ctx, func(ctx context.Context) error { return p.checkMarker(ctx, index) })
+		})
+	}
+	return group.Wait()
 }
 
 // addLocation names the store from which err comes, unless err is nil.
@@ -333,10 +340,17 @@ func addLocation(store objectstore.Backend, err error) error {
 }
 
 // cutOver has the steps during which writes wait, apart from the activation with the identity that it returns.
-func (p *Plan) cutOver(ctx context.Context, move cluster.Move, log *logCopier, checkpoints *checkpoint.Transfer) (identity cluster.Identity, err error) {
-	p.sealed.enterSection()
+func (p *Plan) cutOver(ctx context.Context, move cluster.Move, reservation cluster.Reservation, log *logCopier, checkpoints *checkpoint.Transfer) (identity cluster.Identity, err error) {
 	p.config.Logger.Info("sealing the source; if this command is killed now, repeat it at once")
-	p.sealedAt, ctx = time.Now(), withUrgency(ctx)
+	ctx = withUrgency(ctx)
+	// Until that line, the operator may give up and delete the target.
+	if p.Source.SealPosition == 0 {
+		if err := p.confirmNewPrefixes(ctx, reservation); err != nil {
+			return identity, fmt.Errorf("this command has sealed nothing: %w", err)
+		}
+	}
+	p.sealed.enterSection()
+	p.sealedAt = time.Now()
 	if err := log.sealAndCopy(ctx, move); err != nil {
 		return identity, err
 	}

@@ -46,18 +46,22 @@ type Transfer struct {
 	checksums map[string]uint64
 }
 
-// StartTransfer finds what an earlier transfer has left in target. Writes may be waiting, so it reads no chunk,
-// and once target lists a checkpoint, its time does not depend on the size of the data. onCopied is called concurrently, for each chunk.
-func StartTransfer(ctx context.Context, source, target *Repository, window *retry.TransferWindow, onCopied func(byteCount int)) (*Transfer, error) {
+// StartTransfer finds what an earlier transfer has left in target, and reads no chunk. onCopied is called concurrently, for each chunk.
+//
+// Until the source is sealed, an operator may have begun to delete target, so only listed chunks count.
+// Once isSealed, writes are waiting, and the time does not depend on the size of the data if target lists a checkpoint.
+func StartTransfer(ctx context.Context, source, target *Repository, isSealed bool, window *retry.TransferWindow, onCopied func(byteCount int)) (*Transfer, error) {
 	t := &Transfer{source: source, target: target, window: window, onCopied: onCopied, isIntact: map[uint64]bool{}, unverifiedKeys: map[string]bool{}, checksums: map[string]uint64{}}
 	sourceIDs, err := source.ListVerified(ctx)
 	if err != nil {
 		return nil, err
 	}
 	t.listedID = getNewestID(sourceIDs)
-	inTarget, err := target.listAllIDs(ctx)
-	if err != nil {
-		return nil, err
+	var inTarget listedIDs
+	if isSealed {
+		if inTarget, err = target.listAllIDs(ctx); err != nil {
+			return nil, err
+		}
 	}
 	for _, id := range inTarget.retained {
 		t.isIntact[id] = true
@@ -76,7 +80,7 @@ func StartTransfer(ctx context.Context, source, target *Repository, window *retr
 		return nil, err
 	}
 	for _, id := range copiedIDs {
-		if err := t.loadCopiedManifest(ctx, id); err != nil {
+		if err := t.loadCopiedManifest(ctx, id, isSealed); err != nil {
 			return nil, err
 		}
 	}
@@ -91,19 +95,28 @@ func getNewestID(ids []uint64) uint64 {
 	return ids[0]
 }
 
-// loadCopiedManifest records the chunks of checkpoint id, which an earlier transfer has read back.
-func (t *Transfer) loadCopiedManifest(ctx context.Context, id uint64) error {
+// loadCopiedManifest records the chunks of checkpoint id, which an earlier transfer has read back. If it is incomplete, it is copied again.
+func (t *Transfer) loadCopiedManifest(ctx context.Context, id uint64, isSealed bool) error {
 	manifest, err := t.target.readFirstManifest(ctx, id, formatManifestKey(id))
 	if errors.Is(err, ErrDamaged) {
-		return nil // It is copied again.
+		return nil
+	} else if err != nil {
+		return err
 	}
+	isComplete := true
 	for _, file := range manifest.Files {
 		for index, checksum := range file.Checksums {
-			t.recordChecksum(file.formatChunkKey(index), checksum)
+			if key := file.formatChunkKey(index); isSealed || t.unverifiedKeys[key] {
+				t.recordChecksum(key, checksum)
+			} else {
+				isComplete = false
+			}
 		}
 	}
-	t.isIntact[id] = err == nil
-	return err
+	if isComplete {
+		t.isIntact[id] = true
+	}
+	return nil
 }
 
 // listedIDs are the checkpoints that a bucket lists, newest first.
