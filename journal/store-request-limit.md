@@ -23,4 +23,4 @@ So the limit begins only after three samples in a row in which every latency exc
 
 It starts at 4. It grows by a quarter while the latency is below 300 ms or near its lowest, and ends above 64. A store whose latency rises gradually for another reason is therefore limited for some seconds, and then no longer.
 
-The limit covers the GETs of a log in one bucket. Log stores have their own failover, and checkpoints their own controllers.
+The limit covers a member's GETs of a log in one bucket. At first it covered tools too, and stalled `move` for seconds: 256 concurrent GETs make their own queue. Log stores have their own failover, and checkpoints their own controllers.

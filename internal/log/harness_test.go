@@ -15,6 +15,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simnetwork"
@@ -135,7 +136,8 @@ func newRetryStore(config Config, store objectstore.Store) retry.Store {
 }
 
 func newLogStore(config Config, store objectstore.Store) *logstore.Store {
-	return logstore.New(newRetryStore(config, store), cluster.Identity{ClusterID: config.ClusterID, SegmentSize: config.SegmentSize})
+	return logstore.Open(context.Background(), newRetryStore(config, store),
+		cluster.Identity{ClusterID: config.ClusterID, SegmentSize: config.SegmentSize}, mirror.Options{Role: mirror.RoleMember})
 }
 
 // retireSegments retires the first count segments, and removes none of their objects.

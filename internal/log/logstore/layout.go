@@ -13,7 +13,8 @@ import (
 
 // Open is New for any layout of the log. bucket is the cluster's own prefix. A separate log sends requests in the background until ctx ends.
 func Open(ctx context.Context, bucket retry.Store, identity cluster.Identity, options mirror.Options) *Store {
-	if !identity.Log.IsSeparate() {
+	// A tool has no polls, and its concurrent reads only look like a store that queues.
+	if !identity.Log.IsSeparate() && options.Role == mirror.RoleMember {
 		bucket.Store = &readLimiter{Store: bucket.Store, scheduler: bucket.Scheduler}
 	}
 	s := newStore(bucket, identity)
