@@ -14,6 +14,8 @@ Status: fixed. Found by an independent model's check of 0.4, which left no case.
 | A read at an offset, which downloads need | Not sent | Sent and compared |
 | Rounds before a store takes a cluster | 1 | 24: a flaw in one of 10 PUTs passes under 1% of the tests |
 
+Only the first round has concurrent PUTs of one key; `check-store` has many. With races in all 24, SeaweedFS took 30 s and kept 30-39 test objects, because it delays each loser by 2 s and the PUTs that timed out arrived after the deletion.
+
 A start still runs one round, in the same four round trips. Each PUT may have an unknown outcome that costs a timeout, so more rounds would delay many starts.
 No finite test excludes a rare flaw, which is why members keep checking the store.
 

@@ -50,6 +50,10 @@ func Run(ctx context.Context, store objectstore.Store) error {
 
 // RunAndReport is Run, and passes the result of the checks to report before the deletion, which waits for a second on GCS.
 func RunAndReport(ctx context.Context, store objectstore.Store, report func(error)) error {
+	return runRound(ctx, store, racerCount, report)
+}
+
+func runRound(ctx context.Context, store objectstore.Store, racerCount int, report func(error)) error {
 	var keys []string
 	var group errgroup.Group
 	getPrefix := func(ctx context.Context, key string) ([]byte, error) { return store.GetPrefix(ctx, key, rangeBytes) }
@@ -61,7 +65,7 @@ func RunAndReport(ctx context.Context, store objectstore.Store, report func(erro
 	for range racedKeyCount {
 		key := objectstore.FormatSelfTestKey(rand.Text())
 		keys = append(keys, key)
-		group.Go(func() error { return checkCreateOnly(ctx, store, key) })
+		group.Go(func() error { return checkCreateOnly(ctx, store, key, racerCount) })
 	}
 	listedPrefix := objectstore.FormatSelfTestKey(rand.Text()) + "/"
 	keys = append(keys, formatListedKeys(listedPrefix)...)
@@ -91,7 +95,8 @@ func RunRepeatedly(ctx context.Context, store objectstore.Store) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(creationConcurrency)
 	for round := 1; round < creationRoundCount && groupContext.Err() == nil; round++ {
-		group.Go(func() error { return Run(ctx, store) })
+		// These rounds have no race. SeaweedFS delays each loser by 2 s, so a PUT that timed out would arrive after the deletion.
+		group.Go(func() error { return runRound(ctx, store, 1, func(error) {}) })
 	}
 	return cmp.Or(group.Wait(), ctx.Err())
 }
@@ -187,8 +192,8 @@ func checkReadAfterWrite(ctx context.Context, store objectstore.Store, method re
 	return readers.Wait()
 }
 
-func checkCreateOnly(ctx context.Context, store objectstore.Store, key string) error {
-	var hasWon [racerCount]bool
+func checkCreateOnly(ctx context.Context, store objectstore.Store, key string, racerCount int) error {
+	hasWon := make([]bool, racerCount)
 	var racers errgroup.Group
 	for racer := range hasWon {
 		racers.Go(func() error {
