@@ -1,6 +1,6 @@
 # 1.42 After a missed pin, a late PUT is reported as two winners
 
-Status: open; an attempt was undone, because it hid a real overwrite
+Status: fixed for deleted log stores. Open for a missed pin: an attempt was undone, because it hid a real overwrite
 
 ## Found by
 
@@ -18,7 +18,9 @@ An operator who deletes the entries of a replaced [log store](../mirrored-log.md
 
 ## Fix
 
-None. Reading the marker is not enough: a retired segment whose pin the collector has seen is still complete, so that would also hide a real overwrite there.
+In a chain that two checkpoints supersede, a second winner now causes a restore: no pin holds an operator's deletion back, so the response is no evidence against the store. The peers still run their self-tests.
+
+None for a missed pin. Reading the marker is not enough: a retired segment whose pin the collector has seen is still complete, so that would also hide a real overwrite there.
 
 The attempt used the checksums that markers hold since [9.14](9.14-full-disk-deletes-last-copy.md). After the conflict, the log reported a truncation instead if three checks passed:
 
@@ -36,4 +38,4 @@ None.
 
 ## Test
 
-`TestLatePutAfterMissedPinIsNoConflict` in `internal/log` is expected to fail. `TestOverwriteAfterMissedPinStopsTheMember` is the second run: it passes, and failed with the attempt.
+`TestLatePutInDeletedChainIsConflictOnlyWhileChainIsNeeded` covers the log stores. `TestLatePutAfterMissedPinIsNoConflict` in `internal/log` is expected to fail. `TestOverwriteAfterMissedPinStopsTheMember` is the second run: it passes, and failed with the attempt.

@@ -1,6 +1,6 @@
 # 1.90 Reads fail while both log stores refuse writes
 
-Status: open; caused by the fix of 10.25
+Status: the first cause is fixed, and the second is open; caused by the fix of 10.25
 
 ## Found by
 
@@ -21,15 +21,10 @@ The lease timers take the failed reads for an interruption. The checker's bound 
 
 ## Fix
 
-None. The first cause needs only that the probe is skipped for unanswered checks, and not for unanswered writes.
-The second is inherent: an entry that only the head has may also be an acknowledged one that the tail has lost. Taking its position for vacant gave stale reads ([10.25](../mirrored-log.md#the-read-barrier)).
+The probe is now skipped only for unanswered checks, and not for unanswered writes.
 
-This change of `chain.readEntry` addresses the first. It has not been run.
-
-```diff
--if headErr = errHeadUnreachable; !c.getHead().isUnreachable() {
-+if headErr = errHeadUnreachable; !c.getHead().isUnreachableFor(maxFailureTimeout) {
-```
+The second cause stays. An entry that only the head has may also be an acknowledged one that the tail has lost, and taking its position for vacant gave stale reads ([10.25](../mirrored-log.md#the-read-barrier)).
+Naming the head as the survivor would let reads continue, but would end the mirror for a fault of both stores.
 
 ## Cost
 
@@ -37,4 +32,4 @@ None.
 
 ## Test
 
-`go run ./internal/testing/simulation/simulate -seeds 1 -first-seed 20000842320` fails.
+`TestReadsContinueWhileBothBucketsRefuseWrites` in `internal/log/logstore/mirror` shows the first cause. `TestReadOfUncopiedEntryEndsWhileBothBucketsRefuseWrites` is expected to fail.

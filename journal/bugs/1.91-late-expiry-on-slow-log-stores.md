@@ -1,4 +1,4 @@
-# 1.91 Leases do not expire on slow log stores without peer links
+# 1.91 Leases expire late on slow log stores without peer links
 
 Status: open
 
@@ -12,12 +12,14 @@ Two members without peer links, with a PUT budget of 30 and log stores at a medi
 
 ## Cause
 
-An expiry is void if it commits over 16 positions and 3 s after the state that its member saw. A claim takes three round trips here, a fetch two, and the members compete for each position.
-That this makes the expiries too old is an inference from the counts. Their path was not traced.
+The first diagnosis was wrong: the 93 expiries were the lease timers' probes, which name no lease. The simulation no longer counts those.
+
+The lease had the reconnect period of 150 s, and the members' serving time ran at 65-80% of real time. A store call counts as an interruption once it takes 1 s and three times the faster of the last two calls.
+Here barriers take about 0.15 s and writes 1-2 s, so most writes stop the clock. The seed's scenario failed in 7 of 24 schedules.
 
 ## Fix
 
-None. Log stores are meant to be much faster than that.
+None. A separate limit for writes would count their stalls as time in which clients could renew, which risks an early expiry. If every write is that slow, the test shows serving time at a tenth of real time. Log stores are meant to be much faster.
 
 ## Cost
 
@@ -25,4 +27,4 @@ None.
 
 ## Test
 
-`go run ./internal/testing/simulation/simulate -seeds 1 -first-seed 20000731008` fails.
+`TestServingTimeKeepsUpIfOnlyWritesAreSlow` in `internal/replica/lease` is expected to fail.

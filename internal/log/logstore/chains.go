@@ -24,3 +24,19 @@ func (s *Store) ListOmittedURLs() []string {
 	}
 	return s.mirror.ListOmittedURLs()
 }
+
+// ListNeededURLs returns the replaced log stores that have entries, which are not retired, that no current log store has.
+func (s *Store) ListNeededURLs(ctx context.Context) (urls []string, err error) {
+	if s.GetBoundary() == 0 {
+		return nil, nil
+	}
+	first, err := s.FindFirstPosition(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = s.bucket.DoRead(ctx, cluster.IdentityKey, func(ctx context.Context) (err error) {
+		urls, err = s.mirror.ListNeededURLs(ctx, first)
+		return err
+	})
+	return urls, err
+}

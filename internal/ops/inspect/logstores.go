@@ -32,6 +32,8 @@ type LogStoreStatus struct {
 	IsComplete bool `json:"complete"`
 	// MissingCopies are the entries above the older checkpoint that only one log store of a mirror has.
 	MissingCopies []mirror.MissingCopies `json:"missing_copies,omitempty"`
+	// NeededURLs are replaced log stores that alone have a part of the recovery window.
+	NeededURLs []string `json:"needed_for_recovery,omitempty"`
 	// Loss is empty unless the end of the log is in none of the log stores.
 	Loss string `json:"loss,omitempty"`
 	// Requests has the log stores' list prices, with their charges for bytes.
@@ -49,6 +51,9 @@ func (b *Bucket) describeLogStores(ctx context.Context) (*LogStoreStatus, error)
 	described := &LogStoreStatus{ExpectedURLs: status.ExpectedURLs, ActiveURLs: status.ActiveURLs, Boundary: status.Boundary, IsComplete: status.IsComplete()}
 	if err == nil && status.Boundary != 0 {
 		described.IsBoundaryRecent, err = b.isEntryRecent(ctx, status.Boundary)
+	}
+	if err == nil {
+		described.NeededURLs, err = b.LogStore.ListNeededURLs(ctx)
 	}
 	return described, err
 }
@@ -123,6 +128,9 @@ func (s Status) writeLogStores(output io.Writer) {
 	}
 	if s.NeedsEarlierLogStores() {
 		fmt.Fprintf(output, " from position %d; the earlier log stores are needed until two checkpoints are above it", l.Boundary)
+	}
+	if len(l.NeededURLs) > 0 {
+		fmt.Fprintf(output, "\nReplaced stores\tkeep %s: no current log store has that part of the recovery window", formatURLs(l.NeededURLs))
 	}
 	fmt.Fprintf(output, "\nLog requests\t%.1f PUT/s, %.1f GET/s: about $%.0f a month", l.Requests.PutsPerSecond, l.Requests.GetsPerSecond, l.Requests.DollarsPerMonth)
 }

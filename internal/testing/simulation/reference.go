@@ -227,7 +227,7 @@ func (r *referenceMachine) expireLeases(expiry *command.LeaseExpire, position ui
 	if expiry.Position >= position {
 		return // It is a message between the lease timers.
 	}
-	if position-expiry.Position > expiryPositionLimit && r.logTime-expiry.LogTime > expiryMillisLimit {
+	if len(expiry.IDs) > 0 && position-expiry.Position > expiryPositionLimit && r.logTime-expiry.LogTime > expiryMillisLimit {
 		r.simulatedCluster.recorder.addCount("apply: expiry void by age", 1)
 		return
 	}

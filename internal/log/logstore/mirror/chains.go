@@ -36,3 +36,38 @@ func (s *Store) ListOmittedURLs() (urls []string) {
 	slices.Sort(urls)
 	return slices.Compact(urls)
 }
+
+// ListNeededURLs makes one attempt to find the replaced log stores that have entries from position first on which no current one has.
+func (s *Store) ListNeededURLs(ctx context.Context, first uint64) (urls []string, err error) {
+	if err := s.loadRoutes(ctx); err != nil {
+		return nil, err
+	}
+	segmentSize, currentURLs := s.config.Identity.SegmentSize, s.getLayout().ListURLs()
+	isCurrent := func(l link) bool { return slices.Contains(currentURLs, l.url) }
+	for c := s.getLastChain(); c.FirstSegment > s.getSegment(first); {
+		end := c.FirstSegment * segmentSize
+		if c, err = s.findChain(ctx, c.FirstSegment-1); err != nil {
+			return nil, err
+		} else if !slices.ContainsFunc(c.links, func(l link) bool { return !isCurrent(l) }) {
+			continue
+		} else if err := c.readRegister(ctx); err != nil {
+			return nil, err
+		}
+		holders := slices.Clone(c.listActiveLinks())
+		if c.getMirroredEnd() >= end {
+			holders = slices.Clone(c.links)
+		}
+		for _, l := range holders {
+			if err := c.waitForFirstCheck(ctx, l); err != nil {
+				return nil, err
+			}
+		}
+		if holders = slices.DeleteFunc(holders, link.isLost); !slices.ContainsFunc(holders, isCurrent) {
+			for _, l := range holders {
+				urls = append(urls, l.url)
+			}
+		}
+	}
+	slices.Sort(urls)
+	return slices.Compact(urls), nil
+}

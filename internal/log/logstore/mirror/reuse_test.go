@@ -231,6 +231,9 @@ func TestCommandReadsEntriesBeforeFailoverFromEitherBucket(t *testing.T) {
 				f.sleep(5 * time.Second)
 				f.buckets[headURL].Outage = simstore.OutageNone
 				f.createEntries(p, mirroredCount+1, boundary+1)
+				neededURLs, err := f.startProcess(RoleReader).ListNeededURLs(f.ctx, 1)
+				require.NoError(t, err)
+				assert.Equal(t, !isPassed, slices.Equal(neededURLs, []string{tailURL}), neededURLs)
 				f.emptyBucket(tailURL)
 
 				reader := f.startProcess(RoleReader)

@@ -1,0 +1,11 @@
+# 11.68 A minority ends the mirror while the others are paused
+
+Status: open. Found by an independent model's review of the documented limits.
+
+**Symptom.** A member with a bad link to one log store names the other as the survivor, if the other members do not report within 2 s. No data is lost, and the mirror returns.
+
+**Cause.** A paused member looks like one that was lost with its zone.
+
+**Fix.** None. Waiting for a majority would stop a cluster that has lost half of its members with a log store, and a longer wait only moves the limit.
+
+**Tests.** `TestMinorityCannotEndMirrorWhileOthersArePaused` in `internal/log/logstore/mirror` is expected to fail.
