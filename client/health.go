@@ -47,8 +47,10 @@ type memberHealth struct {
 	isSilent, isUnready bool
 	// isSuspected lasts from the silence of another member until this one sends anything.
 	isSuspected bool
-	// faultTime is when the member last became silent or unready, having been neither.
+	// faultTime is when the member last became silent or unready, having been neither, or when it became the only one.
 	faultTime time.Time
+	// isFaultShared is set if no other member was ready at the last check.
+	isFaultShared bool
 	// hasSlowProbe is set while a probe with slowProbeTimeout runs. missedSlowProbeTime is the start of the last failed one.
 	hasSlowProbe        bool
 	missedSlowProbeTime time.Time
@@ -97,8 +99,8 @@ func (h *memberHealth) isSlow() bool {
 }
 
 func (h *memberHealth) recordFault(now time.Time) {
-	if !h.isSilent && !h.isUnready {
-		h.faultTime = now
+	if !h.isSilent && !h.isUnready || h.isFaultShared {
+		h.faultTime, h.isFaultShared = now, false
 	}
 }
 
@@ -283,6 +285,13 @@ func (h *memberHealth) observeUnhealthy(now time.Time, isSilent bool) {
 	h.endStreams()
 }
 
+// observeSharedFault records that the member has answered as unready, and that no other one is ready.
+func (h *memberHealth) observeSharedFault() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isFaultShared = true
+}
+
 // observeUnready records a failed health check. It ends no stream, because no other member may be ready either.
 func (h *memberHealth) observeUnready(now time.Time) {
 	h.mutex.Lock()
@@ -313,7 +322,7 @@ func (h *memberHealth) getActivity() (heardAt time.Time, hasStreams bool) {
 // endStreams is called only when another member has just answered, so the streams have one to move to.
 func (h *memberHealth) endStreams() {
 	for cancel, mayMove := range h.streams {
-		if mayMove == nil || mayMove(h.faultTime, h.description.memberID != 0) {
+		if mayMove == nil || mayMove(h.faultTime, h) {
 			(*cancel)(errMemberUnhealthy)
 			delete(h.streams, cancel)
 		}

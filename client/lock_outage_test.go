@@ -27,3 +27,25 @@ func TestLeaderLockEndsInOutageBesidePausedMembers(t *testing.T) {
 		require.ErrorIs(t, <-result, rpctypes.ErrGRPCNoLeader)
 	})
 }
+
+func TestLockStaysThroughAnOutageThatItsMemberNoticesFirstAndLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, members, calls := startProbedCluster(t, true)
+		startLock(t.Context(), conn)
+		own := (<-calls).member
+		setOthersUnready := func(isUnready bool) {
+			for _, member := range members {
+				member.isUnready.Store(isUnready || member == own)
+			}
+		}
+		setOthersUnready(false)
+		time.Sleep(time.Second)
+		setOthersUnready(true)
+		time.Sleep(5 * time.Second)
+		setOthersUnready(false)
+		time.Sleep(time.Second)
+		require.Empty(t, calls)
+		time.Sleep(2 * time.Second)
+		require.Len(t, calls, 1, "the call still leaves a member that is unready alone")
+	})
+}

@@ -240,6 +240,8 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 	heardAt, _ := health.getActivity()
 	if !isHealthy && other.isReady && (own.hasAnswered || heardAt.Before(startTime)) {
 		health.observeUnhealthy(time.Now(), !own.hasAnswered)
+	} else if !isHealthy && own.hasAnswered {
+		health.observeSharedFault()
 	}
 	return own.hasAnswered
 }

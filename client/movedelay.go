@@ -14,19 +14,25 @@ const (
 	// lockFailureDelay is the length of a fault that ends a Lock or Campaign attempt on an endpoint without
 	// the probe, such as a proxy. The call may be unable to fail over from there, so it outlasts shorter faults.
 	lockFailureDelay = 30 * time.Second
+	// lockUnreadyDelay exceeds the time between the first member and the last that notice an outage of the store, or its end.
+	// A member that still runs withdraws the key of a call that leaves it, so a move during an outage could lose the call's turn.
+	lockUnreadyDelay = 1500 * time.Millisecond
 	// slowProbeTimeout lets a probe wait behind a full connection window at 10 Mbit/s.
 	slowProbeTimeout = 5 * time.Second
 )
 
 // moveCondition decides whether a stream or long call leaves a member that has been unhealthy since faultTime.
-// It is asked again at each check of the member. A nil condition always holds.
-type moveCondition func(faultTime time.Time, isDescribed bool) bool
+// It is asked again at each check of the member, under its mutex. A nil condition always holds.
+type moveCondition func(faultTime time.Time, member *memberHealth) bool
 
 // newLockMoveCondition doubles the delay with each listed attempt, so that short faults never fill the list.
 func newLockMoveCondition(attemptCount int) moveCondition {
-	return func(faultTime time.Time, isDescribed bool) bool {
-		if !isDescribed {
+	return func(faultTime time.Time, member *memberHealth) bool {
+		if member.description.memberID == 0 {
 			return time.Since(faultTime) >= lockFailureDelay
+		}
+		if !member.isSilent && time.Since(faultTime) < lockUnreadyDelay {
+			return false
 		}
 		if attemptCount < promptLockMoveCount {
 			return true
@@ -51,7 +57,7 @@ func (c *failoverConn) newWatchMoveCondition() moveCondition {
 	}
 	// A congested member answers now and then, so a fault is new only if it follows a longer healthy time.
 	healthySince := openTime
-	return func(faultTime time.Time, _ bool) bool {
+	return func(faultTime time.Time, _ *memberHealth) bool {
 		if faultTime.Sub(healthySince) > repeatedFaultWindow+2*interval+delay {
 			return true
 		}
@@ -75,7 +81,7 @@ func (c *failoverConn) newServerStreamMoveCondition(ctx context.Context, member 
 	health, openTime := member.health, time.Now()
 	deadline, hasDeadline := ctx.Deadline()
 	// endStreams holds health.mutex.
-	return func(faultTime time.Time, _ bool) bool {
+	return func(faultTime time.Time, _ *memberHealth) bool {
 		if health.isUnready || !health.missedSlowProbeTime.Before(faultTime) {
 			return true
 		}
