@@ -1,22 +1,27 @@
 # 3.21 A burst of renewals outruns the CPU
 
-Status: reduced. On two saturated cores, three runs closed 0, 97 and 2,384 of 250,000 channels, against 2,553-7,341 before grants were paced.
+Status: fixed for members on two cores of their own; open where the members or the clients get far less
 
-[Bursts of renewals](../renewal-bursts.md) has the causes, every attempt and the next steps. `BenchmarkOutage` in `tests/leases` shows it.
+## How it showed
+
+`clientv3` closes a channel whose first renewal has no response in 5 s, and then sends no more. The lease expires a whole TTL later, so no rule of expiry can save it: the response must come sooner.
+With 250,000 leases on two cores that the members shared with the clients and the store, three runs closed 0, 97 and 2,384 channels.
+
+## Cause
+
+Grants were unlimited until 2,048 renewals took 0.5 s, and again directly afterwards. Each adds a renewal with that deadline.
+
+## Fix
+
+A window of grants follows the delay of first renewals. [Bursts of renewals](../renewal-bursts.md#a-window-of-grants) has both designs and their measurements.
 
 ## What is left
 
-`clientv3` closes a channel whose first renewal has no response in 5 s, and then sends no more. The lease expires a whole TTL later, so no rule of expiry can save it: the response must come sooner.
+With all three members on one core of a starved machine, runs still closed up to 595 channels. No limit in the member bounds the time that a client or the store waits for a processor. A `DialTimeout` above 4 s lengthens the client's wait.
 
-| Option | State |
-|---|---|
-| Answer the first renewal from local state, with the TTL that the grant has left | Rejected. It could follow an acknowledged revocation. With a read barrier it waits for the same store and processors as a commit. |
-| Delay expiries while the processors are saturated | Rejected. The client has stopped renewing, so the lease would only expire later. |
-| Raise the rate of grants slowly after a backlog, and keep the streams in a stall that load explains | Built once. Its only runs, on a busy machine, showed no gain. |
-| Begin to pace grants at 128 renewals in flight instead of 2,048 | Not run. |
+## Test
 
-The last two may help, and remain unmeasured on an idle machine. Neither can give a bound, because the store and the clients share the two cores, and their delays count toward the 5 s.
-Four cores closed no channel with 400,000 leases, in one run. A `DialTimeout` above 4 s lengthens the client's wait.
+`TestSlowFirstRenewalLimitsTheGrants` and `TestGrantWindowFollowsTheFirstRenewals` in `internal/api`. Only `BenchmarkGrantBurst` in `tests/leases` shows the rest, because it depends on the speed of the machine.
 
 ## Large puts on the same connection
 

@@ -42,6 +42,9 @@ ended after 24.1 s, against 22.1 s, and the slowest put took 1.1 s, against 0.7 
 On `80fbe41`, seeds 86000317, 86003577, 86005061, 86006619, 86015232, 86018587 and 86019404 expired a lease late, of 20,000 from 86000000. They were not traced.
 On `1e0494c`, one of 20,000 did, so the later fixes of early expiries (3.10, 3.19) have probably made late ones more frequent.
 
+For release 0.5, the interval of a new member's ticks grew by a quarter each time instead of doubling. With a crash every 15 s, a lease of 300 s then expired after 540 s instead of 585 s, on simulated time, against a bound of 465 s.
+It was undone, because each further tick loosens the fallback of `LeaseTimeToLive`. `TestCrashLoopAddsOnlyTheReconnectPeriod` is the expected failure.
+
 ## Cost
 
 At most one more command every 5 s while leases above 50 s are renewed. A start adds up to 10 ticks, until the short leases are renewed. At feature version 2, each tick scans all leases: 29-42 ms for 400,000 on an overloaded machine, and 63-150 ms with 20,000 renewed ones to rewrite. These ticks also used up the grace period of clients in a reconnect backoff, which the fix of bug 3.19 prevents from feature version 3. A stop takes up to 0.5 s longer. A repeated grant takes a second round trip.

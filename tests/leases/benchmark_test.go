@@ -84,7 +84,8 @@ func startProbe(b *testing.B, cluster *testcluster.Cluster) (stop func() workloa
 // reportWrites reports the latency and the errors of the probe's writes.
 func reportWrites(b *testing.B, phase string, summary workload.Summary) {
 	writes, errorCount := summary.Classes["write"], uint64(0)
-	for _, count := range writes.ErrorCounts {
+	for name, count := range writes.ErrorCounts {
+		b.Logf("%s: %d writes failed with %v", phase, count, name)
 		errorCount += count
 	}
 	b.ReportMetric(writes.P99, phase+"-p99-ms")
