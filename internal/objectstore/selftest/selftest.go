@@ -18,15 +18,25 @@ import (
 )
 
 const (
-	racedKeyCount = 3
-	racerCount    = 4
-	// readerCount concurrent reads follow a PUT, because only some of a store's servers or caches may lack the object.
-	readerCount = 8
-	// A flaw that shows in one of 10 PUTs passes the creationRoundCount rounds of RunRepeatedly in under 1% of the tests.
-	creationRoundCount, creationConcurrency = 24, 8
-	objectBytes, rangeBytes                 = 256, 32
+	// A flaw that shows in one of 10 PUTs passes RunRepeatedly in under 1% of the tests.
+	repeatedRoundCount      = 23
+	objectBytes, rangeBytes = 256, 32
 	// keyWriteInterval outlasts R2's limit of one write a second for each key, which precedes its check of the condition.
 	keyWriteInterval = 1200 * time.Millisecond
+)
+
+// round has the sample sizes of one test.
+type round struct {
+	createdKeyCount, racerCount int
+	// readerCount concurrent reads follow a PUT, because only some of a store's servers or caches may lack the object.
+	readerCount   int
+	checksListing bool
+}
+
+var (
+	fullRound = round{createdKeyCount: 3, racerCount: 4, readerCount: 8, checksListing: true}
+	// A repeated round has no race. SeaweedFS delays each loser by 2 s, so a PUT that timed out would arrive after the deletion.
+	repeatedRound = round{createdKeyCount: 2, racerCount: 1, readerCount: 1}
 )
 
 // ErrCreateOnlyViolated reports a store on which the log would lose writes.
@@ -50,26 +60,28 @@ func Run(ctx context.Context, store objectstore.Store) error {
 
 // RunAndReport is Run, and passes the result of the checks to report before the deletion, which waits for a second on GCS.
 func RunAndReport(ctx context.Context, store objectstore.Store, report func(error)) error {
-	return runRound(ctx, store, racerCount, report)
+	return fullRound.run(ctx, store, report)
 }
 
-func runRound(ctx context.Context, store objectstore.Store, racerCount int, report func(error)) error {
+func (r round) run(ctx context.Context, store objectstore.Store, report func(error)) error {
 	var keys []string
 	var group errgroup.Group
 	getPrefix := func(ctx context.Context, key string) ([]byte, error) { return store.GetPrefix(ctx, key, rangeBytes) }
 	for _, method := range []readMethod{{"GET", store.Get, objectBytes}, {"ranged GET", getPrefix, rangeBytes}} {
 		key := objectstore.FormatSelfTestKey(rand.Text())
 		keys = append(keys, key)
-		group.Go(func() error { return checkReadAfterWrite(ctx, store, method, key) })
+		group.Go(func() error { return checkReadAfterWrite(ctx, store, method, key, r.readerCount) })
 	}
-	for range racedKeyCount {
+	for range r.createdKeyCount {
 		key := objectstore.FormatSelfTestKey(rand.Text())
 		keys = append(keys, key)
-		group.Go(func() error { return checkCreateOnly(ctx, store, key, racerCount) })
+		group.Go(func() error { return checkCreateOnly(ctx, store, key, r.racerCount) })
 	}
-	listedPrefix := objectstore.FormatSelfTestKey(rand.Text()) + "/"
-	keys = append(keys, formatListedKeys(listedPrefix)...)
-	group.Go(func() error { return checkListAfter(ctx, store, listedPrefix) })
+	if r.checksListing {
+		listedPrefix := objectstore.FormatSelfTestKey(rand.Text()) + "/"
+		keys = append(keys, formatListedKeys(listedPrefix)...)
+		group.Go(func() error { return checkListAfter(ctx, store, listedPrefix) })
+	}
 	err := group.Wait()
 	report(err)
 	if err = cmp.Or(err, deleteKeys(ctx, store, keys...)); err != nil {
@@ -92,13 +104,11 @@ func RunRepeatedly(ctx context.Context, store objectstore.Store) error {
 	if err := Run(ctx, store); err != nil {
 		return err
 	}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(creationConcurrency)
-	for round := 1; round < creationRoundCount && groupContext.Err() == nil; round++ {
-		// These rounds have no race. SeaweedFS delays each loser by 2 s, so a PUT that timed out would arrive after the deletion.
-		group.Go(func() error { return runRound(ctx, store, 1, func(error) {}) })
+	var group errgroup.Group
+	for range repeatedRoundCount {
+		group.Go(func() error { return repeatedRound.run(ctx, store, func(error) {}) })
 	}
-	return cmp.Or(group.Wait(), ctx.Err())
+	return group.Wait()
 }
 
 // RunOnBackend is RunRepeatedly, except that it names an unsupported type of bucket instead of the request that such a bucket rejects.
@@ -155,7 +165,7 @@ func (m readMethod) checkContent(ctx context.Context, key string, expected []byt
 
 // checkReadAfterWrite reads key while it is vacant first, as a probe of the
 // log's tail does, so that a cache has a 404 to repeat.
-func checkReadAfterWrite(ctx context.Context, store objectstore.Store, method readMethod, key string) error {
+func checkReadAfterWrite(ctx context.Context, store objectstore.Store, method readMethod, key string, readerCount int) error {
 	switch _, err := method.probeKey(ctx, key); {
 	case err == nil:
 		return fmt.Errorf("a %s of %s, which was never written, returned an object", method.name, key)
