@@ -51,5 +51,7 @@ func TestUnreachableEarlierLogStoreIsNoGap(t *testing.T) {
 	commands.Wait()
 	require.Empty(t, f.listKeys(targetURL, ""))
 	f.requireSuccess(formatMove(sourceURL, targetURL, "--accept-gap")...)
+	assert.Contains(t, f.requireSuccess("status", "--store", targetURL), "INCOMPLETE")
+	assert.Contains(t, f.requireFailure("log", "key/1", "--store", targetURL), "may lack earlier entries")
 	f.restartMember(targetURL)
 }

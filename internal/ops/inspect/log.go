@@ -15,6 +15,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/commandline"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -62,7 +63,7 @@ func (b *Bucket) ListEntries(ctx context.Context, query LogQuery, visit func(Ent
 	// The entry at earlierDatePosition shows that suspectDate, and the higher dates before it, may have been ahead.
 	var earlierDatePosition uint64
 	var suspectDate int64
-	return b.readRetainedLog(ctx, first, last, func(record *replay.Record) (_ bool, err error) {
+	readErr := b.readRetainedLog(ctx, first, last, func(record *replay.Record) (_ bool, err error) {
 		isSuspect := record.Position < earlierDatePosition && record.Entry.Timestamp >= suspectDate
 		if !query.Until.IsZero() && record.Entry.Timestamp > query.Until.UnixMilli() && !isSuspect {
 			suspectDate = record.Entry.Timestamp
@@ -83,6 +84,25 @@ func (b *Bucket) ListEntries(ctx context.Context, query LogQuery, visit func(Ent
 		remainingCount--
 		return remainingCount > 0, visit(entry)
 	})
+	if readErr != nil || query.From != 0 || query.Since.IsZero() && last+1-first >= uint64(query.Count) {
+		return readErr
+	}
+	return b.checkPreviousEntry(ctx, first)
+}
+
+// checkPreviousEntry fails if the recovery window lacks the entry below position, at which a selection has therefore begun too late.
+func (b *Bucket) checkPreviousEntry(ctx context.Context, position uint64) error {
+	if isOccupied, err := b.LogStore.IsOccupied(ctx, position-1); err != nil || isOccupied {
+		return err
+	}
+	start, err := b.FindWindowStart(ctx)
+	if err != nil || position-1 <= start.Position {
+		return err
+	}
+	if isRetired, err := b.IsRetired(ctx, position-1); err != nil || isRetired {
+		return err
+	}
+	return fmt.Errorf("%s is missing, so the output may lack earlier entries (`tailrace verify` names the gap)", logformat.FormatName(position-1))
 }
 
 // readRetainedLog is ReadLog, except that one record with replay.ErrTruncated stands for the positions that a truncation has overtaken.

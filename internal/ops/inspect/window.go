@@ -46,6 +46,8 @@ type RecoveryStatus struct {
 	DollarsPerMonth float64 `json:"dollars_per_month"`
 	// OmittedLogStores have entries of the window, and are emptied or unreachable.
 	OmittedLogStores []string `json:"omitted_log_stores,omitempty"`
+	// MissingThrough, unless it is 0, is the last position of a gap with which the window's log begins.
+	MissingThrough uint64 `json:"missing_through,omitzero"`
 }
 
 // writeRecovery starts its row with a line break.
@@ -61,6 +63,8 @@ func (s Status) writeRecovery(table io.Writer) {
 		start, s.Recovery.RetainedCheckpoints+len(s.Checkpoints), humanize.IBytes(uint64(s.Recovery.Bytes)), s.Recovery.DollarsPerMonth)
 	if urls := s.Recovery.OmittedLogStores; len(urls) > 0 {
 		fmt.Fprintf(table, "; INCOMPLETE: the entries in %s are deleted or unreachable", commandline.EscapeText(strings.Join(urls, " and ")))
+	} else if s.Recovery.MissingThrough != 0 {
+		fmt.Fprintf(table, "; INCOMPLETE: the entries through position %d are missing", s.Recovery.MissingThrough)
 	}
 }
 
@@ -117,6 +121,15 @@ func (b *Bucket) describeWindow(ctx context.Context, status *Status, inventory c
 			status.Log.FirstPosition, status.Log.OldestAt = sample.FirstPosition, sample.OldestAt
 		}
 		status.Log.EntryCount, status.Log.Bytes = status.Log.EntryCount+sample.EntryCount, status.Log.Bytes+sample.Bytes
+	}
+	lastMissing := cmp.Or(status.Log.FirstPosition, end) - 1
+	if err != nil || start.Time.IsZero() || lastMissing <= start.Position {
+		return err
+	}
+	// A truncation may have overtaken the listing.
+	isRetired, err := b.IsRetired(ctx, start.Position+1)
+	if !isRetired {
+		status.Recovery.MissingThrough = lastMissing
 	}
 	return err
 }
