@@ -28,6 +28,9 @@ Only the last was built.
 
 A delay concerns the leases that the span has carried, and those whose last request is older than the span, because their client may have come back on it. That one rule protects every client in a storm of reconnections, and confines a flood on an open stream to its sender.
 
+An independent check (a model) showed two errors of that rule alone, so it has two additions. A delayed stream also concerns each lease that has an open connection but no open stream.
+A login concerns other connections only once it has ended without a rejection, and until then the expiry waits for it.
+
 A delay counts until 2 s after its end, because its client then has a connection. A refusal counts until the lease's next request, because its client may be in a backoff.
 
 ## Results
@@ -44,5 +47,5 @@ One run each, with the member's cores shared with other work.
 
 - Each read of a connection stores two integers, and each renewal takes one more mutex twice. Writes and reads get no span.
 - A client that keeps opening connections or streams which the member delays or refuses gives the failover period to all of that member's leases. So does a member that stays at its limit on connections. The period counts from the end of the TTL, so it never adds up.
-- A lease that was granted on one connection, and whose first renewal waits on an older stream of another, has no protection. The member cannot tell it from an abandoned one.
+- Unread requests may name any lease, so [one rule has to serve](bugs/24.1-unread-renewal-loses-lease.md) both a lease that waits there and an abandoned one.
 - Only the member that delays a client knows of it. A client that has left a healthy member has the TTL to get through elsewhere.

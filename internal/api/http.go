@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gorilla/websocket"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -121,7 +122,8 @@ func (l *Listener) serveGateway(writer http.ResponseWriter, request *http.Reques
 		writer.Header().Set("Connection", "close")
 	}
 	// Over HTTP/2, the transport has started the span.
-	if ctx := request.Context(); renewalpath.GetSpan(ctx) == nil {
+	isCall := request.Method == http.MethodPost || websocket.IsWebSocketUpgrade(request)
+	if ctx := request.Context(); isCall && renewalpath.GetSpan(ctx) == nil {
 		if span := budget.GetClient(ctx).StartSpan(priorityByPath[request.URL.Path]); span != nil {
 			defer span.End()
 			request = request.WithContext(context.WithValue(ctx, renewalpath.ContextKey{}, span))

@@ -51,9 +51,9 @@ func loginAndRenew(ctx context.Context, conn *grpc.ClientConn) error {
 	return getError(stream.Recv())
 }
 
-// isPathClear is for a lease whose client has lost its connection.
+// isPathClear is for a lease whose client has lost its connection. It is also false while the expiry would wait for a slow login.
 func (f *fixture) isPathClear(requestedAt time.Duration) bool {
-	return f.listener.renewalPath.IsClear(nil, requestedAt)
+	return f.listener.renewalPath.IsClear(nil, requestedAt) && f.listener.renewalPath.GetLoginWait(requestedAt) < time.Second
 }
 
 // requireRenewalOrFailover fails if a returning client cannot renew, while its lease would expire at the TTL.
@@ -159,6 +159,15 @@ func TestFaultsOfClientsDelayNoOtherExpiry(t *testing.T) {
 	require.Error(t, getError(pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: "root", Password: "wrong"})))
 	require.Error(t, getError(sendRenewals(withMetadata(t, "token", "invalid"), t, conn, 1).Recv()))
 	require.NoError(t, f.postOverHTTP1("/v3/lease/keepalive", `{"ID":1}`))
+	for _, protocols := range [][]string{{"http/1.1"}, {"h2"}} {
+		config := f.tlsConfig.Clone()
+		config.NextProtos = protocols
+		transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: protocols[0] == "h2"}
+		defer transport.CloseIdleConnections()
+		response := testassert.RequireOK((&http.Client{Transport: transport}).Get(f.url + "/v3/lease/keepalive"))(t)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusNotImplemented, response.StatusCode)
+	}
 	require.NoError(t, loginAndRenew(t.Context(), conn))
 	// The silent connection would count from 0.5 s on. A delay that the test's machine causes ends by itself.
 	time.Sleep(time.Second)

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -326,7 +327,7 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 		method = httpMethod
 	}
 	var span *renewalpath.Span
-	if method != nil {
+	if method != nil && headers.method == http.MethodPost {
 		span = c.client.StartSpan(method.priority)
 	}
 	if c.phase == phaseDraining || c.callCount >= c.server.config.MaxStreams+c.extraStreamCount {

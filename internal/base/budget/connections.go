@@ -247,6 +247,7 @@ func (c *Client) SetClosers(closeConnection, drainConnection func()) (isAdmitted
 
 // Close frees the connection's slot. The accounts stay usable, so that calls can release their memory.
 func (c *Client) Close() {
+	c.Span.MarkClosed()
 	c.setAllowance(false)
 	c.owner.mutex.Lock()
 	defer c.owner.mutex.Unlock()

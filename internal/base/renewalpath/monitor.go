@@ -56,17 +56,19 @@ type Monitor struct {
 	getTime func() time.Duration
 
 	mutex sync.Mutex
-	// member applies to all leases.
-	member    obstruction
-	held      map[*Span]struct{}
-	scannedAt time.Duration
+	// member applies to all leases, and ofStreams to those with an open connection but no open stream.
+	member, ofStreams obstruction
+	// loginsHeldSince is the start of the oldest login that is yet to end. Those logins may concern the requests up to loginsThrough.
+	loginsHeldSince, loginsThrough time.Duration
+	held                           map[*Span]struct{}
+	scannedAt                      time.Duration
 	// sampledAt and inputDelay are from the last ObserveInputDelay.
 	sampledAt, inputDelay time.Duration
 }
 
 // NewMonitor returns a Monitor that vouches for no lease until ObserveInputDelay. getTime reads the clock of the lease timers.
 func NewMonitor(getTime func() time.Duration) *Monitor {
-	return &Monitor{getTime: getTime, member: noObstruction, held: map[*Span]struct{}{}, scannedAt: beforeStart, sampledAt: beforeStart}
+	return &Monitor{getTime: getTime, member: noObstruction, ofStreams: noObstruction, held: map[*Span]struct{}{}, scannedAt: beforeStart, sampledAt: beforeStart}
 }
 
 // ObserveInputDelay takes the time for which input has just waited for a processor. The time since the last call counts as such a wait.
@@ -85,15 +87,37 @@ func (m *Monitor) ObserveInputDelay(delay time.Duration) {
 func (m *Monitor) IsClear(origin *Span, requestedAt time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	now := m.getTime()
-	if now-m.scannedAt >= scanInterval {
-		m.scannedAt = now
-		for span := range m.held {
-			span.checkHoldTime(now)
-		}
-	}
+	now := m.scanHeldSpans()
 	if m.inputDelay+now-m.sampledAt >= maxInputDelay || m.member.affectsLease(now, requestedAt) {
 		return false
 	}
-	return origin == nil || !origin.affectsLease(now, requestedAt)
+	if origin == nil {
+		return !m.ofStreams.affectsLease(now, requestedAt)
+	}
+	return !origin.affectsLease(now, requestedAt)
+}
+
+// GetLoginWait returns for how long a login has been open that may be of a lease's client. The
+// expiry waits for those that precede the end of the TTL, because only their results decide IsClear.
+func (m *Monitor) GetLoginWait(requestedAt time.Duration) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now := m.scanHeldSpans(); requestedAt <= m.loginsThrough {
+		return now - m.loginsHeldSince
+	}
+	return 0
+}
+
+func (m *Monitor) scanHeldSpans() (now time.Duration) {
+	if now = m.getTime(); now-m.scannedAt < scanInterval {
+		return now
+	}
+	m.scannedAt, m.loginsHeldSince, m.loginsThrough = now, now, beforeStart
+	for span := range m.held {
+		if span.checkHoldTime(now); span.kind == KindLogin {
+			m.loginsHeldSince = min(m.loginsHeldSince, span.heldSince)
+			m.loginsThrough = max(m.loginsThrough, span.connection.arrivedAt+arrivalTolerance)
+		}
+	}
+	return now
 }

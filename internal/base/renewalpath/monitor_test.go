@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // fixture has two clients with an idle stream each, whose leases were renewed at requestedAt.
@@ -38,6 +41,12 @@ func (f *fixture) endAfter(span *Span, duration time.Duration, outcome Outcome) 
 	span.End()
 }
 
+func (f *fixture) startLoginOnNewConnection() *Span {
+	connection := f.StartConnection()
+	connection.Release(1)
+	return connection.StartCall(KindLogin)
+}
+
 func TestScopeAndDurationOfObstructions(t *testing.T) {
 	type scope struct{ renewed, granted, other bool }
 	all, none := scope{true, true, true}, scope{}
@@ -57,6 +66,8 @@ func TestScopeAndDurationOfObstructions(t *testing.T) {
 		"rejected stream":     {func(f *fixture) { f.endAfter(f.stream, 0, Rejected) }, scope{renewed: true}, scope{renewed: true}},
 		"flooded stream":      {func(f *fixture) { f.stream.Hold(); f.advanceTime(maxHoldTime) }, scope{true, true, false}, scope{true, true, false}},
 		"flood of logins":     {func(f *fixture) { f.endAfter(f.connection.StartCall(KindLogin), time.Second, Rejected) }, scope{true, true, false}, none},
+		"late wrong password": {func(f *fixture) { f.endAfter(f.startLoginOnNewConnection(), time.Second, Rejected) }, none, none},
+		"late login":          {func(f *fixture) { f.endAfter(f.startLoginOnNewConnection(), time.Second, Answered) }, all, none},
 		"unread connection":   {func(f *fixture) { f.connection.ReportDelay() }, scope{true, true, false}, none},
 		"one short stall":     {func(f *fixture) { f.ObserveInputDelay(maxInputDelay / 2); f.advanceTime(0) }, none, none},
 		"lack of CPU": {func(f *fixture) {
@@ -83,4 +94,14 @@ func TestRefusalEndsWithTheNextRequest(t *testing.T) {
 	f.StartConnection().End()
 	f.advanceTime(time.Millisecond)
 	require.True(t, f.IsClear(f.stream, f.now))
+}
+
+// The member sees the same in both cases, so each rule fails one of them.
+func TestUnreadStreamConcernsOnlyTheLeasesThatItNames(t *testing.T) {
+	f := newFixture()
+	f.stream.Hold()
+	f.advanceTime(maxHoldTime)
+	assert.True(knownbug.ExpectFailure(t, "11.23"), f.IsClear(f.otherConnection, f.requestedAt), "a connected client has abandoned its new lease")
+	f.otherConnection.MarkClosed()
+	assert.False(knownbug.ExpectFailure(t, "24.1"), f.IsClear(f.otherConnection, f.requestedAt), "the client has passed its lease to the stream's, and exited")
 }

@@ -15,9 +15,11 @@ type Kind uint8
 
 const (
 	kindConnection Kind = iota
-	// KindLogin counts as its connection, because it precedes any stream there.
+	// KindLogin counts as its connection, because it precedes any stream there. Its delay
+	// concerns the leases of other connections only at its end, and not if it was Rejected.
 	KindLogin
-	// KindKeepAlive also concerns the leases that were granted on its connection, and never renewed.
+	// KindKeepAlive also concerns the leases without an open stream, which its unread requests may name: those
+	// of its own connection and, for a delay, of any that is open. The client of a closed one has probably exited.
 	KindKeepAlive
 )
 
@@ -46,7 +48,7 @@ type Span struct {
 
 	// monitor.mutex guards the remaining fields.
 	heldSince time.Duration
-	// own is for the leases that the span has carried, and ofCalls for those that a connection has only granted.
+	// own is for the leases that the span has carried, and ofCalls for those of a connection that have no open stream.
 	own              obstruction
 	ofCalls          *obstruction
 	kind             Kind
@@ -102,6 +104,9 @@ func (s *Span) SetOutcome(outcome Outcome) {
 	s.runLocked(func(time.Duration) { s.outcome = outcome })
 }
 
+// MarkClosed records that a connection has closed.
+func (s *Span) MarkClosed() { s.runLocked(func(time.Duration) { s.hasEnded = true }) }
+
 // End ends all holds, and records the Outcome. A connection that is served needs no End.
 func (s *Span) End() {
 	s.runLocked(func(now time.Duration) {
@@ -136,13 +141,20 @@ func (s *Span) setHeld(now time.Duration, isHeld bool) {
 }
 
 func (s *Span) checkHoldTime(now time.Duration) {
-	if now-s.heldSince >= maxHoldTime {
+	switch {
+	case now-s.heldSince < maxHoldTime:
+	case s.kind == KindLogin && (!s.hasEnded || s.outcome == Rejected):
+		s.connection.own.addDelay(now, now)
+	default:
 		s.addDelay(now)
 	}
 }
 
 func (s *Span) addDelay(now time.Duration) {
 	s.visitObstructions(now, func(o *obstruction, through time.Duration) { o.addDelay(now, through) })
+	if s.kind == KindKeepAlive {
+		s.monitor.ofStreams.addDelay(now, now)
+	}
 }
 
 func (s *Span) addRefusal(now time.Duration) { s.visitObstructions(now, (*obstruction).addRefusal) }
@@ -162,13 +174,14 @@ func (s *Span) visitObstructions(now time.Duration, visit func(o *obstruction, t
 }
 
 func (s *Span) affectsLease(now, requestedAt time.Duration) bool {
-	if s.own.affectsLease(now, requestedAt) {
+	connection := s.connection
+	if s.own.affectsLease(now, requestedAt) || connection.own.affectsLease(now, requestedAt) {
 		return true
 	}
-	if s.kind == kindConnection {
-		return s.ofCalls.affectsLease(now, requestedAt)
+	if isOpenStream := s.kind == KindKeepAlive && !s.hasEnded; isOpenStream {
+		return false
 	}
-	return s.connection.own.affectsLease(now, requestedAt)
+	return connection.ofCalls.affectsLease(now, requestedAt) || !connection.hasEnded && s.monitor.ofStreams.affectsLease(now, requestedAt)
 }
 
 // ContextKey is the key of a call's Span in its context.

@@ -139,6 +139,12 @@ func (r *failoverRules) needsFailover(t *timer) bool {
 	return t.openRenewalCount > 0 || t.isUnconfirmed || t.RenewedPosition <= r.refusedThrough || r.path != nil && !r.path.IsClear(t.origin, t.requestedAt)
 }
 
+// waitsForLogin reports whether a login that began within the TTL of an own renewal has yet to show whether it is of a client.
+func (r *failoverRules) waitsForLogin(t *timer, servingTime time.Duration) bool {
+	overdueTime := servingTime - t.end
+	return t.class == classOwn && r.path != nil && overdueTime > 0 && overdueTime < r.periods.Failover && r.path.GetLoginWait(t.requestedAt) > overdueTime
+}
+
 // observePresence reports whether an absence has ended: the time before the start, a pause, an isolation or a time out of service.
 // The backoffs of gRPC and TCP last at most about as long as the absence, which for a start only a date could bound.
 func (r *failoverRules) observePresence(now, servingTime time.Duration) (hasReturned bool) {

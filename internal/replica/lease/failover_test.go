@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -95,6 +96,21 @@ func openIdleStream(path *renewalpath.Monitor) *renewalpath.Span {
 	return stream
 }
 
+func startLogin(path *renewalpath.Monitor) *renewalpath.Span {
+	connection := path.StartConnection()
+	connection.Release(1)
+	return connection.StartCall(renewalpath.KindLogin)
+}
+
+func (m *member) endLoginAfter(path *renewalpath.Monitor, duration time.Duration, outcome renewalpath.Outcome) {
+	login := startLogin(path)
+	m.process.Go(func() {
+		_ = m.process.Sleep(context.Background(), duration) // Only the end of the test interrupts it.
+		login.SetOutcome(outcome)
+		login.End()
+	})
+}
+
 func (m *member) answerRenewal(stream *renewalpath.Span) {
 	m.EndRenewal(1)
 	m.ConfirmRenewal(1, stream)
@@ -120,6 +136,9 @@ func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
 		"evicted stream":         {func(s scenario) { s.own.Refuse() }, DefaultFailoverPeriod},
 		"refused stream":         {func(s scenario) { openIdleStream(s.path).End() }, DefaultFailoverPeriod},
 		"waiting connection":     {func(s scenario) { s.path.StartConnection() }, DefaultFailoverPeriod},
+		"waiting login":          {func(s scenario) { startLogin(s.path) }, DefaultFailoverPeriod - expiryMargin},
+		"late login":             {func(s scenario) { s.endLoginAfter(s.path, shortTTL+time.Second, renewalpath.Answered) }, DefaultFailoverPeriod},
+		"late wrong password":    {func(s scenario) { s.endLoginAfter(s.path, shortTTL+time.Second, renewalpath.Rejected) }, 1500 * time.Millisecond},
 		"input is not read":      {func(s scenario) { s.SetRenewalPath(renewalpath.NewMonitor(s.process.Now)) }, DefaultFailoverPeriod},
 		"out of service":         {func(s scenario) { s.SetAcceptsRenewals(false); s.SetAcceptsRenewals(true) }, DefaultFailoverPeriod},
 	} {
@@ -149,22 +168,37 @@ func TestSaturatedLinkDelaysAnExpiryWithinABound(t *testing.T) {
 	})
 }
 
-func TestUnreadStreamMayHoldTheFirstRenewalOfItsConnection(t *testing.T) {
-	for isSameConnection, expectedDelay := range map[bool]time.Duration{true: DefaultFailoverPeriod, false: 0} {
-		runCluster(t, 1, func(c *cluster) {
-			renewer := c.members[0]
-			path := c.startRenewalPath(renewer)
-			connections := map[bool]*renewalpath.Span{true: path.StartConnection(), false: path.StartConnection()}
-			for _, connection := range connections {
-				connection.Release(1)
-			}
-			connections[true].StartCall(renewalpath.KindKeepAlive)
-			c.readsTail = true
-			c.sleep(DefaultReconnectPeriod)
-			c.grantLeases(1, int64(shortTTL.Seconds()))
-			c.sleep(time.Second)
-			renewer.ObserveGrant(1, connections[isSameConnection])
-			c.requireExpiryAfter(shortTTL - time.Second + expectedDelay)
+func TestUnreadStreamMayHoldTheRenewalOfALeaseWithoutAStream(t *testing.T) {
+	for name, test := range map[string]struct {
+		// prepareLease takes the connection of the unread stream, and another one.
+		prepareLease  func(m *member, unread, other *renewalpath.Span)
+		expectedDelay time.Duration
+	}{
+		"unknown connection": {func(*member, *renewalpath.Span, *renewalpath.Span) {}, DefaultFailoverPeriod},
+		"same connection":    {func(m *member, unread, _ *renewalpath.Span) { m.ObserveGrant(1, unread) }, DefaultFailoverPeriod},
+		"other connection":   {func(m *member, _, other *renewalpath.Span) { m.ObserveGrant(1, other) }, DefaultFailoverPeriod},
+		"closed connection":  {func(m *member, _, other *renewalpath.Span) { m.ObserveGrant(1, other); other.MarkClosed() }, 0},
+		"one renewal": {func(m *member, unread, _ *renewalpath.Span) {
+			stream := unread.StartCall(renewalpath.KindKeepAlive)
+			m.answerRenewal(stream)
+			stream.SetOutcome(renewalpath.Abandoned)
+			stream.End()
+		}, DefaultFailoverPeriod},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, func(c *cluster) {
+				path := c.startRenewalPath(c.members[0])
+				unread, other := path.StartConnection(), path.StartConnection()
+				unread.Release(1)
+				other.Release(1)
+				unread.StartCall(renewalpath.KindKeepAlive)
+				c.readsTail = true
+				c.sleep(DefaultReconnectPeriod)
+				c.grantLeases(1, int64(shortTTL.Seconds()))
+				c.sleep(time.Second)
+				test.prepareLease(c.members[0], unread, other)
+				c.requireExpiryAfter(shortTTL - time.Second + test.expectedDelay)
+			})
 		})
 	}
 }

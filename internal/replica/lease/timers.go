@@ -239,8 +239,9 @@ func (s *timerSet) findExpired(delays [classCount]time.Duration) (expired *timer
 			if len(*queue) == 0 || delays[class] == never {
 				continue
 			}
-			if remaining := s.getRemainingTime((*queue)[0].timer) + delays[class]; remaining <= least {
-				expired, least = (*queue)[0].timer, remaining
+			first := (*queue)[0].timer
+			if remaining := s.getRemainingTime(first) + delays[class]; remaining <= least && !s.failover.waitsForLogin(first, s.serving.now) {
+				expired, least = first, remaining
 			}
 		}
 	}
