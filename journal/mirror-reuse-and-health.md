@@ -39,7 +39,8 @@ A chain for each generation needs nothing of the command, and members of 0.4 res
 | Count the reports whose date has changed | Two reports of one second look the same |
 | **List first, and give each report a new key** | Chosen. Reports of 0.4 count by their changed date. |
 
-The first proposer to list counts all later ones, so a lost zone still needs no poll. Failovers on real processes took 0.9-1.4 s in two runs on a busy machine.
+The first proposer to list counts all later ones, so a lost zone still needs no poll. Failovers on real processes took 0.9-1.4 s on a busy machine.
+With two members of one release and one of the other, the single one could not end the mirror, and an outage failed over, in one run each way.
 
 ## Health
 
