@@ -48,4 +48,4 @@ One run each, with the member's cores shared with other work.
 - Each read of a connection stores two integers, and each renewal takes one more mutex twice. Writes and reads get no span.
 - A client that keeps opening connections or streams which the member delays or refuses gives the failover period to all of that member's leases. So does a member that stays at its limit on connections. The period counts from the end of the TTL, so it never adds up.
 - Unread requests may name any lease, so [one rule has to serve](bugs/24.1-unread-renewal-loses-lease.md) both a lease that waits there and an abandoned one.
-- Only the member that delays a client knows of it. A client that has left a healthy member has the TTL to get through elsewhere.
+- Other members learn only of [delayed streams](bugs/24.5-grant-on-another-member.md). A client that has left a healthy member has the TTL to get through elsewhere.

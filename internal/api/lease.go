@@ -29,6 +29,7 @@ func (s *Server) startRenewalQueue() {
 	s.renewals, renewals.grants.gates = renewals, s.admission
 	s.backend.Leases().SetRenewalPath(s.listener.renewalPath)
 	s.tasks.Go(func() { renewals.runStallMonitor(s.drainCtx) })
+	s.tasks.Go(s.runStreamDelayReports)
 }
 
 func (s *leaseService) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/transport"
 	"github.com/nilvane/tailrace/internal/base/renewalpath"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/replica/lease"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	// newTokenPeriod exceeds the second in which all logins of a user get the same token.
 	newTokenPeriod   = 2 * time.Second
 	maxRefusedTokens = 4096
+	// streamDelayInterval fits several times in the 2 s for which a report counts, because a message to a peer may be lost.
+	streamDelayInterval = 250 * time.Millisecond
 )
 
 // hasLeader is also false while a lag stalls this member's writes, so that clients with "hasleader" move.
@@ -54,6 +58,18 @@ func (s *Server) runKeepAliveCall(ctx context.Context, run func(context.Context)
 		transport.DivertClient(ctx, divertDelay)
 	}
 	return err
+}
+
+// runStreamDelayReports tells the other members of unread renewals, which may name the leases that they have granted.
+func (s *Server) runStreamDelayReports() {
+	wakeup.RunPeriodically(s.drainCtx, streamDelayInterval, func(time.Time) {
+		if !s.listener.renewalPath.HasDelayedStream(2 * streamDelayInterval) {
+			return
+		}
+		if s.broadcast(topicStreamDelay, nil); s.backend.GetApplyProgress().MemberCount < len(s.backend.Members()) {
+			_, _, _ = s.backend.StartProposal(lease.NewStreamDelayCommand()) // The next report repeats a failed one.
+		}
+	})
 }
 
 // getOutcome takes the result of a login or a keep-alive call. Any error that is not known to be the client's is a refusal.

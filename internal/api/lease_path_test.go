@@ -164,7 +164,8 @@ func TestFaultsOfClientsDelayNoOtherExpiry(t *testing.T) {
 		config.NextProtos = protocols
 		transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: protocols[0] == "h2"}
 		defer transport.CloseIdleConnections()
-		response := testassert.RequireOK((&http.Client{Transport: transport}).Get(f.url + "/v3/lease/keepalive"))(t)
+		response, err := (&http.Client{Transport: transport}).Get(f.url + "/v3/lease/keepalive")
+		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, http.StatusNotImplemented, response.StatusCode)
 	}
@@ -172,4 +173,19 @@ func TestFaultsOfClientsDelayNoOtherExpiry(t *testing.T) {
 	// The silent connection would count from 0.5 s on. A delay that the test's machine causes ends by itself.
 	time.Sleep(time.Second)
 	waitUntil(t, func() bool { return f.isPathClear(requestedAt) })
+}
+
+func TestDelayedStreamConcernsTheLeasesThatAPeerHasGranted(t *testing.T) {
+	t.Parallel()
+	granting, requestedAt := startSecureFixture(t)
+	f := openFixture(t)
+	f.server = testassert.RequireOK(f.listener.Serve(Generation{
+		Backend: f.backend, Hub: f.backend.hub, SendToPeers: func(message []byte) { granting.listener.ReceivePeerMessage(testMemberID, message) },
+	}))(t)
+	t.Cleanup(func() { f.server.Stop(t.Context()) })
+	f.backend.closeGate(t)
+	stream := sendRenewals(t.Context(), t, f.dial())
+	f.fillStream(t, stream)
+	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+	waitUntil(t, func() bool { return !granting.isPathClear(requestedAt) })
 }

@@ -21,6 +21,7 @@ const (
 	topicHedgeRequests peerTopic = 3
 	topicHedgeResults  peerTopic = 4
 	topicLoginBacklog  peerTopic = 5
+	topicStreamDelay   peerTopic = 6
 )
 
 const (
@@ -52,6 +53,8 @@ func (l *Listener) ReceivePeerMessage(memberID uint64, message []byte) {
 		server.receivePeerQuery(memberID, payload)
 	case topicAnswer:
 		server.receivePeerAnswer(memberID, payload)
+	case topicStreamDelay:
+		l.renewalPath.ObserveRemoteDelay()
 	case topicLoginBacklog:
 		server.backend.Leases().SuspendFor(loginSuspension)
 	}

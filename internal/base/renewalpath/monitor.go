@@ -58,6 +58,8 @@ type Monitor struct {
 	mutex sync.Mutex
 	// member applies to all leases, and ofStreams to those with an open connection but no open stream.
 	member, ofStreams obstruction
+	// streamDelayedAt is ofStreams.delayedAt without the delays of other members.
+	streamDelayedAt time.Duration
 	// loginsHeldSince is the start of the oldest login that is yet to end. Those logins may concern the requests up to loginsThrough.
 	loginsHeldSince, loginsThrough time.Duration
 	held                           map[*Span]struct{}
@@ -68,7 +70,10 @@ type Monitor struct {
 
 // NewMonitor returns a Monitor that vouches for no lease until ObserveInputDelay. getTime reads the clock of the lease timers.
 func NewMonitor(getTime func() time.Duration) *Monitor {
-	return &Monitor{getTime: getTime, member: noObstruction, ofStreams: noObstruction, held: map[*Span]struct{}{}, scannedAt: beforeStart, sampledAt: beforeStart}
+	return &Monitor{
+		getTime: getTime, member: noObstruction, ofStreams: noObstruction, streamDelayedAt: beforeStart,
+		held: map[*Span]struct{}{}, scannedAt: beforeStart, sampledAt: beforeStart,
+	}
 }
 
 // ObserveInputDelay takes the time for which input has just waited for a processor. The time since the last call counts as such a wait.
@@ -95,6 +100,22 @@ func (m *Monitor) IsClear(origin *Span, requestedAt time.Duration) bool {
 		return !m.ofStreams.affectsLease(now, requestedAt)
 	}
 	return !origin.affectsLease(now, requestedAt)
+}
+
+// HasDelayedStream reports whether a keep-alive stream was delayed within period. The other members
+// need to know, because a client's grants go to any of them, and its renewals to one stream.
+func (m *Monitor) HasDelayedStream(period time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.scanHeldSpans()-m.streamDelayedAt < period
+}
+
+// ObserveRemoteDelay records that HasDelayedStream holds on another member.
+func (m *Monitor) ObserveRemoteDelay() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.getTime()
+	m.ofStreams.addDelay(now, now)
 }
 
 // GetLoginWait returns for how long a login has been open that may be of a lease's client. The

@@ -14,7 +14,7 @@ import (
 type Kind uint8
 
 const (
-	kindConnection Kind = iota
+	_ Kind = iota // A connection.
 	// KindLogin counts as its connection, because it precedes any stream there. Its delay
 	// concerns the leases of other connections only at its end, and not if it was Rejected.
 	KindLogin
@@ -40,7 +40,7 @@ const (
 // Span is a connection or a call on the way of renewals. It is safe for concurrent use, and nil ignores all calls.
 type Span struct {
 	monitor *Monitor
-	// connection is the span itself for kindConnection.
+	// connection is the span itself for a connection.
 	connection *Span
 	arrivedAt  time.Duration
 	// holdCount is positive while the span waits for the member.
@@ -154,6 +154,7 @@ func (s *Span) addDelay(now time.Duration) {
 	s.visitObstructions(now, func(o *obstruction, through time.Duration) { o.addDelay(now, through) })
 	if s.kind == KindKeepAlive {
 		s.monitor.ofStreams.addDelay(now, now)
+		s.monitor.streamDelayedAt = now
 	}
 }
 

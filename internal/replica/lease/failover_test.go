@@ -203,6 +203,15 @@ func TestUnreadStreamMayHoldTheRenewalOfALeaseWithoutAStream(t *testing.T) {
 	}
 }
 
+func TestLoggedDelayOfAStreamConcernsTheLeasesOfOtherMembers(t *testing.T) {
+	runEstablishedCluster(t, 2, func(c *cluster, renewer *member) {
+		c.startRenewalPath(renewer)
+		c.sleep(shortTTL - time.Second)
+		c.commitEntry(c.members[0], NewStreamDelayCommand())
+		c.requireExpiryAfter(time.Second + DefaultFailoverPeriod)
+	})
+}
+
 // A forwarded renewal is never confirmed, nor is one that commits after its client has given up.
 func TestUnconfirmedRenewalHasAFailoverPeriod(t *testing.T) {
 	runEstablishedCluster(t, 1, func(c *cluster, renewer *member) {

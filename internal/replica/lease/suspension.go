@@ -11,9 +11,10 @@ import (
 // These positions mark an expiry as a message to the other members' timers. Every release applies it as a no-op.
 // Members of release 0.3 log further messages with the two positions below suspensionPosition, which need no answer.
 const (
-	suspensionPosition = math.MaxUint64
-	ageQueryPosition   = suspensionPosition - 3
-	ageAnswerPosition  = suspensionPosition - 4
+	suspensionPosition  = math.MaxUint64
+	ageQueryPosition    = suspensionPosition - 3
+	ageAnswerPosition   = suspensionPosition - 4
+	streamDelayPosition = suspensionPosition - 5
 )
 
 // loggedSuspension covers the time until the next request commits, on a member without peers.
@@ -24,7 +25,12 @@ func NewSuspensionCommand() command.Command {
 	return command.Command{LeaseExpire: &command.LeaseExpire{Position: suspensionPosition}}
 }
 
-// ObserveMessages acts on the suspensions, age queries and answers in entries.
+// NewStreamDelayCommand returns a command that calls renewalpath.Monitor.ObserveRemoteDelay on the other members, also without a peer link.
+func NewStreamDelayCommand() command.Command {
+	return command.Command{LeaseExpire: &command.LeaseExpire{Position: streamDelayPosition}}
+}
+
+// ObserveMessages acts on the suspensions, delays, age queries and answers in entries.
 func (e *Expirer) ObserveMessages(entries []state.Entry) {
 	for _, entry := range entries {
 		for _, batch := range entry.Batches {
@@ -45,6 +51,8 @@ func (e *Expirer) observeMessage(message *command.LeaseExpire, isOwn bool) {
 	defer e.mutex.Unlock()
 	switch {
 	case isOwn, e.timers.serving.refusesRenewals:
+	case message.Position == streamDelayPosition && e.timers.failover.path != nil:
+		e.timers.failover.path.ObserveRemoteDelay()
 	case message.Position == ageQueryPosition:
 		e.query.isAnswerDue = true
 	case message.Position == ageAnswerPosition:
