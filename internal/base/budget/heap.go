@@ -30,7 +30,7 @@ func SetHeapCeiling(byteCount int64) { heapGuard.ceilingBytes.Store(byteCount) }
 // PaceAllocation precedes the allocation of byteCount bytes for a read. Above the ceiling, it waits for a collection.
 func PaceAllocation(byteCount int64) {
 	ceilingBytes := heapGuard.ceilingBytes.Load()
-	if ceilingBytes == 0 || rand.Int64N(heapCheckBytes) >= byteCount { //nolint:forbidigo // The simulation sets no ceiling.
+	if ceilingBytes == 0 || rand.Int64N(heapCheckBytes) >= byteCount { // The simulation sets no ceiling.
 		return
 	}
 	if usedBytes, _ := measureHeap(); usedBytes <= ceilingBytes {
