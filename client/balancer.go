@@ -236,7 +236,8 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	}
 	// A single proxy tracks the revision itself.
 	if tracker, isRead := info.Ctx.Value(proxiedReadKey{}).(*RevisionTracker); isRead && p.hasSeveralEndpoints && !member.health.isDescribed() {
-		result.Metadata = metadata.Pairs(SeenRevisionKey, strconv.FormatInt(tracker.GetHighest(), 10))
+		revision, clusterID := tracker.GetHighestWithCluster()
+		result.Metadata = metadata.Pairs(SeenRevisionKey, strconv.FormatUint(clusterID, 16)+"/"+strconv.FormatInt(revision, 10))
 	}
 	return result, nil
 }

@@ -120,6 +120,8 @@ func (c *candidate) campaignThroughKV(ctx context.Context, value string) error {
 		return err
 	}
 	revision := response.Responses[1].GetResponseRange().Kvs[0].CreateRevision
+	// An owner whose key was deleted has just created another one, which a failure must remove.
+	c.isOwner, c.createRevision = c.isOwner && revision == c.createRevision, revision
 	for isOwner := response.Responses[2].GetResponseRange().Kvs[0].CreateRevision == revision; !isOwner; {
 		getPredecessor := clientv3.OpGet(prefix, append(clientv3.WithLastCreate(), clientv3.WithMaxCreateRev(revision-1), clientv3.WithKeysOnly())...)
 		if response, err = client.Txn(ctx).If(c.compareCreateRevision(revision)).Then(getPredecessor).Commit(); err != nil {
@@ -134,7 +136,7 @@ func (c *candidate) campaignThroughKV(ctx context.Context, value string) error {
 			}
 		}
 	}
-	c.createRevision, c.header = revision, response.Header
+	c.header = response.Header
 	return nil
 }
 

@@ -24,8 +24,8 @@ import (
 const (
 	RequestIDKey   = "tailrace-request-id"
 	MinRevisionKey = "tailrace-min-revision"
-	// SeenRevisionKey is MinRevisionKey for a default read that a proxy's stale-read listener makes a stale one. Every
-	// other server ignores it, because a default read must also reach a new cluster whose revisions are lower.
+	// SeenRevisionKey is MinRevisionKey for a default read that a proxy's stale-read listener makes a stale one. Its value is
+	// CLUSTER/REVISION, with the cluster ID in hexadecimal, because the read must also reach a new cluster whose revisions are lower.
 	SeenRevisionKey = "tailrace-seen-revision"
 	// LockAttemptsKey lists the ID of each attempt of a Lock or Campaign call, the present one last.
 	LockAttemptsKey = "tailrace-lock-attempts"

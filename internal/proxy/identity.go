@@ -77,7 +77,10 @@ func (p *proxy) newForwardedCall(ctx context.Context) (forwardedCall, error) {
 		}
 	}
 	if seen := metadata.ValueFromIncomingContext(ctx, client.SeenRevisionKey); len(seen) > 0 && getCaller(ctx).isReadOnly {
-		outgoing.Append(client.MinRevisionKey, seen...)
+		_, clusterID := p.revisions.GetHighestWithCluster()
+		if revision, isSameCluster := strings.CutPrefix(seen[0], strconv.FormatUint(clusterID, 16)+"/"); isSameCluster {
+			outgoing.Append(client.MinRevisionKey, revision)
+		}
 	}
 	for key, values := range outgoing {
 		for _, value := range values {

@@ -13,6 +13,6 @@ Status: fixed. Found by an independent model's check, and documented as a limit 
 | Refuse if the history is compacted | The commonest undo, of a deletion, would work for only five minutes |
 | A comparison on tombstones | Needs a change to apply, and compaction drops them |
 
-**Cost.** Undoing a compacted deletion replays the log up to the present, not only up to that revision. A creation and deletion between the watch's last event and the revert's write still goes unnoticed.
+**Cost.** Undoing a compacted deletion replays the log up to the present, not only up to that revision. A creation and deletion while the revert's transaction is in flight still goes unnoticed.
 
 **Tests.** `TestUndoLeavesKeyThatWasCreatedAndDeletedAgain` in `tests/operator`, and `TestResumedRevertLeavesKeyThatWasDeletedSince` in `tests/undo`. Case `remaining/undo-recreates-key`.

@@ -170,3 +170,23 @@ func TestFailedLockOfTheOwnerKeepsItsKey(t *testing.T) {
 		require.NoError(t, m.Unlock(ctx))
 	})
 }
+
+func TestFailedLockOfAFormerOwnerLeavesNoKey(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, _ *callFaults) {
+		former, owner := client.NewMutex(newSession(t, etcd), "name"), client.NewMutex(newSession(t, etcd), "name")
+		require.NoError(t, former.Lock(ctx))
+		testassert.RequireOK(etcd.Delete(ctx, former.Key()))(t)
+		require.NoError(t, owner.Lock(ctx))
+		waitCtx, cancel := context.WithCancel(ctx)
+		result := make(chan error)
+		go func() { result <- former.Lock(waitCtx) }()
+		testassert.WaitUntil(t, "the former owner has a key", func() bool { return countKeys(ctx, t, etcd, "name/") == 2 })
+		cancel()
+		require.ErrorIs(t, <-result, context.Canceled)
+		if err := former.Unlock(ctx); !errors.Is(err, concurrency.ErrLockReleased) {
+			require.NoError(t, err)
+		}
+		require.NoError(t, owner.Unlock(ctx))
+		require.Zero(t, countKeys(ctx, t, etcd, "name/"))
+	})
+}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -114,18 +116,35 @@ func TestGoClientNeverGoesBackBetweenStaleReadListeners(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 	_, first := startStaleReadProxy(t, c)
 	_, second := startStaleReadProxy(t, c)
-	// The shared tracker stands for a response of a member that is ahead: another cluster supplies a higher revision.
-	var revisions client.RevisionTracker
-	connect := func(endpoints ...string) *clientv3.Client {
-		return testcluster.NewClient(t, clientv3.Config{Endpoints: endpoints, DialOptions: client.DialOptions(client.Options{Revisions: &revisions})})
+	// seenHeader replaces that of the next response, as if a member that is ahead, or another cluster, had sent it.
+	var seenHeader atomic.Pointer[pb.ResponseHeader]
+	replaceHeader := func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if header := seenHeader.Swap(nil); header != nil {
+			response.(*pb.RangeResponse).Header = header
+			return nil
+		}
+		return invoke(ctx, method, request, response, conn, options...)
 	}
-	reader, ahead := connect(first.Endpoints()[0], second.Endpoints()[0]), connect(testcluster.Start(t, testcluster.Options{MemberCount: 1}).Endpoints()...)
-	seenRevision := testassert.RequireOK(ahead.Put(ctx, "key", "value"))(t).Header.Revision
+	reader := testcluster.NewClient(t, clientv3.Config{
+		Endpoints:   append(first.Endpoints(), second.Endpoints()...),
+		DialOptions: append(client.DialOptions(client.Options{}), grpc.WithChainUnaryInterceptor(replaceHeader)),
+	})
+	readHeader := func(etcd *clientv3.Client) *pb.ResponseHeader {
+		return testassert.RequireOK(etcd.Get(ctx, "key"))(t).Header
+	}
+	readHeader(first)
+	current := readHeader(second)
 
+	seenHeader.Store(&pb.ResponseHeader{ClusterId: current.ClusterId, Revision: current.Revision + 1})
+	readHeader(reader)
 	shortCtx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	response, err := reader.Get(shortCtx, "key")
-	require.Error(t, err, "a read after revision %d returned %v", seenRevision, response)
+	require.Error(t, err, "a read after revision %d returned %v", current.Revision+1, response)
 	testassert.RequireOK(c.NewClient().Put(ctx, "key", "value"))(t)
-	require.Equal(t, seenRevision, testassert.RequireOK(reader.Get(ctx, "key"))(t).Header.Revision)
+	require.Equal(t, current.Revision+1, readHeader(reader).Revision)
+
+	seenHeader.Store(&pb.ResponseHeader{ClusterId: current.ClusterId + 1, Revision: 1000})
+	readHeader(reader)
+	require.Equal(t, current.ClusterId, readHeader(reader).ClusterId, "the revision of another cluster delays no read")
 }

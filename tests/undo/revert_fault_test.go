@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestDelayedAttemptOfRevertHasNoEffect(t *testing.T) {
 	delaysNextCall := false
 	client := testcluster.NewClient(t, clientv3.Config{Endpoints: f.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(
 		func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-			if !delaysNextCall {
+			if !delaysNextCall || method != pb.KV_Txn_FullMethodName {
 				return invoke(ctx, method, request, response, conn, options...)
 			}
 			delaysNextCall = false
@@ -113,4 +114,39 @@ func TestRevertSkipsValueAboveTheTransportLimit(t *testing.T) {
 	require.ErrorContains(t, err, "raise --max-request-bytes")
 	assert.Contains(t, output, `skip-too-large "/routes/large"`)
 	assert.Equal(t, map[string]string{"/routes/small": "value"}, f.readValues("/routes/"))
+}
+
+// delayedWatchStream passes no response while its mutex is held.
+type delayedWatchStream struct {
+	grpc.ClientStream
+	mutex *sync.Mutex
+}
+
+func (s delayedWatchStream) RecvMsg(response any) error {
+	err := s.ClientStream.RecvMsg(response)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return err
+}
+
+func TestRevertWaitsForItsWatchOfDeletions(t *testing.T) {
+	f := startFixture(t, 1, time.Hour)
+	ctx, revision := t.Context(), f.putKey("key", "value")
+	testassert.RequireOK(f.client.Delete(ctx, "key"))(t)
+	var delay sync.Mutex
+	client := testcluster.NewClient(t, clientv3.Config{Endpoints: f.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(
+		func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+			stream, err := open(ctx, description, conn, method, options...)
+			return delayedWatchStream{stream, &delay}, err
+		})}})
+	plan := testassert.RequireOK(revert.NewPlan(ctx, revert.Options{
+		Client: client, Keys: keyrange.Range{Key: []byte("key")}, Target: replay.Point{Revision: revision}, Directory: t.TempDir(),
+		TransactionLimit: revert.TransactionSize{KeyCount: command.MaxTxnOperations, ByteCount: command.MaxRequestBytes},
+	}))(t)
+	delay.Lock()
+	f.putKey("key", "later")
+	testassert.RequireOK(f.client.Delete(ctx, "key"))(t)
+	time.AfterFunc(time.Second, delay.Unlock)
+	require.Equal(t, revert.Outcome{Changed: 1}, testassert.RequireOK(plan.Apply(ctx, func(revert.Step) error { return nil }))(t))
+	assert.Empty(t, f.readValues("key"))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +27,7 @@ import (
 	"github.com/nilvane/tailrace/internal/state"
 )
 
-// A split revert writes about 2,000 keys a second on a store at 20-80 ms, which is a fraction of the reference load.
+// A split revert writes about 2,000 keys a second on a store at 20-80 ms, and creates fewer, which is a fraction of the reference load.
 const (
 	transactionConcurrency = 4
 	splitTransactionKeys   = 32
@@ -154,7 +155,7 @@ func (w *writer) detachEndedLease(ctx context.Context, target *mvccpb.KeyValue) 
 // writeSteps writes in one transaction all steps whose keys have not changed.
 func (w *writer) writeSteps(ctx context.Context, steps []Step) (err error) {
 	for fruitlessCount := 0; ; {
-		if steps, err = w.removeDeletedSteps(steps); err != nil {
+		if steps, err = w.removeDeletedSteps(ctx, steps); err != nil {
 			return err
 		} else if len(steps) == 0 {
 			break
@@ -186,17 +187,17 @@ func (w *writer) writeSteps(ctx context.Context, steps []Step) (err error) {
 }
 
 // removeDeletedSteps counts and reports the creations whose keys were created and deleted after the plan.
-func (w *writer) removeDeletedSteps(steps []Step) (remaining []Step, err error) {
+func (w *writer) removeDeletedSteps(ctx context.Context, steps []Step) (remaining []Step, err error) {
+	if !slices.ContainsFunc(steps, func(step Step) bool { return step.Action == Create }) {
+		return steps, nil
+	}
+	if _, err := w.deletions.catchUp(ctx); err != nil {
+		return nil, err
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, step := range steps {
-		var revision int64
-		if step.Action == Create {
-			if revision, err = w.deletions.findDeletion(step.Key); err != nil {
-				return nil, err
-			}
-		}
-		if revision == 0 {
+		if step.Action != Create || w.deletions.findDeletion(step.Key) == 0 {
 			remaining = append(remaining, step)
 		} else if err := w.skipChangedStep(step); err != nil {
 			return nil, err

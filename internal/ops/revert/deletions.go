@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/ops/history"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 )
@@ -24,41 +25,65 @@ const progressRequestInterval = 100 * time.Millisecond
 // neither a state nor a comparison shows that it was created and deleted again.
 type deletionTracker struct {
 	options *Options
-	// plannedRevision is the current one at the start, and caughtUp is closed once the tracker has reached it or failed.
+	// plannedRevision is the current one at the start.
 	plannedRevision int64
-	caughtUp        chan struct{}
-	markCaughtUp    func()
+	// needsProgress makes the watch ask for progress before its next interval.
+	needsProgress chan struct{}
 
 	mutex sync.Mutex
-	// firstDeletions has the revision of each key's first deletion.
+	// firstDeletions has the revision of each key's first deletion, through revision.
 	firstDeletions map[string]int64
+	revision       int64
 	err            error
+	// changed is closed and replaced when revision or err is set.
+	changed chan struct{}
 }
 
 // startDeletionTracker returns once it has the deletions after baseRevision so far. It follows the later ones until ctx ends.
 func startDeletionTracker(ctx context.Context, options *Options, baseRevision int64) (_ *deletionTracker, err error) {
-	t := &deletionTracker{options: options, caughtUp: make(chan struct{}), firstDeletions: map[string]int64{}}
-	t.markCaughtUp = sync.OnceFunc(func() { close(t.caughtUp) })
-	if t.plannedRevision, err = options.readRevision(ctx); err != nil {
-		return nil, err
-	}
+	t := &deletionTracker{options: options, needsProgress: make(chan struct{}, 1), firstDeletions: map[string]int64{}, changed: make(chan struct{})}
 	go func() {
-		defer t.markCaughtUp()
-		err := t.followDeletions(ctx, baseRevision)
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.err = fmt.Errorf("follow the deletions after revision %d: %w", baseRevision, err)
+		t.publishProgress(0, fmt.Errorf("follow the deletions after revision %d: %w", baseRevision, t.followDeletions(ctx, baseRevision)))
 	}()
-	<-t.caughtUp
-	_, err = t.findDeletion(nil)
+	t.plannedRevision, err = t.catchUp(ctx)
 	return t, err
 }
 
-// findDeletion returns 0 if key was not deleted.
-func (t *deletionTracker) findDeletion(key []byte) (revision int64, _ error) {
+// catchUp returns the current revision, once the tracker has reached it. Its watch may be on a member that lags.
+func (t *deletionTracker) catchUp(ctx context.Context) (int64, error) {
+	current, err := t.options.readRevision(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for wakeup.Notify(t.needsProgress); ; {
+		t.mutex.Lock()
+		revision, changed, err := t.revision, t.changed, t.err
+		t.mutex.Unlock()
+		if revision >= current {
+			return current, nil
+		} else if err != nil {
+			return 0, err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+func (t *deletionTracker) publishProgress(revision int64, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.firstDeletions[string(key)], t.err
+	close(t.changed)
+	t.revision, t.err, t.changed = max(t.revision, revision), err, make(chan struct{})
+}
+
+// findDeletion returns 0 if key was not deleted.
+func (t *deletionTracker) findDeletion(key []byte) (revision int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.firstDeletions[string(key)]
 }
 
 func (t *deletionTracker) addDeletion(key []byte, revision int64) {
@@ -83,7 +108,7 @@ func (t *deletionTracker) followDeletions(ctx context.Context, revision int64) e
 
 // watchDeletions returns the revision through which it has added the deletions after baseRevision.
 func (t *deletionTracker) watchDeletions(ctx context.Context, baseRevision int64) (revision int64, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	client, keys := t.options.Client, t.options.Keys
 	// The watch includes baseRevision, because one that starts at the compacted revision can lack its deletions.
@@ -93,6 +118,8 @@ func (t *deletionTracker) watchDeletions(ctx context.Context, baseRevision int64
 	for revision = baseRevision; ; {
 		select {
 		case <-ticker.C:
+			wakeup.Notify(t.needsProgress)
+		case <-t.needsProgress:
 			if err := client.RequestProgress(ctx); err != nil {
 				return revision, err
 			}
@@ -108,9 +135,8 @@ func (t *deletionTracker) watchDeletions(ctx context.Context, baseRevision int64
 				}
 			}
 			if response.IsProgressNotify() {
-				if revision = max(revision, response.Header.Revision); revision >= t.plannedRevision {
-					t.markCaughtUp()
-				}
+				revision = max(revision, response.Header.Revision)
+				t.publishProgress(revision, nil)
 			}
 		}
 	}

@@ -107,12 +107,12 @@ func (o *Options) readRevision(ctx context.Context) (int64, error) {
 	return response.Header.Revision, nil
 }
 
-// wasDeleted ignores the deletions after the plan, so that all scans agree. The writer checks those, and the tracker's error.
+// wasDeleted ignores the deletions after the plan, so that all scans agree. The writer checks those.
 func (p *Plan) wasDeleted(key []byte) bool {
 	if p.deletions == nil {
 		return false
 	}
-	revision, _ := p.deletions.findDeletion(key)
+	revision := p.deletions.findDeletion(key)
 	return revision != 0 && revision <= p.deletions.plannedRevision
 }
 
