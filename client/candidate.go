@@ -35,6 +35,8 @@ type candidate struct {
 	header         *pb.ResponseHeader
 	// unsettledIDs are the request IDs of writes that may still create the key.
 	unsettledIDs []string
+	// mayRepeatResignation is set after a resignation with an unknown outcome, which a cleanup may have finished.
+	mayRepeatResignation bool
 }
 
 func (c *candidate) formatKey() string { return fmt.Sprintf("%s/%x", c.name, c.session.Lease()) }
@@ -51,7 +53,7 @@ func (c *candidate) acquire(ctx context.Context, attempt func() error) (err erro
 			return err
 		}
 	}
-	c.key = c.formatKey()
+	c.key, c.mayRepeatResignation = c.formatKey(), false
 	if err = attempt(); err == nil {
 		c.isOwner = true
 	} else if errors.Is(err, concurrency.ErrLocked) {
@@ -156,6 +158,20 @@ func waitForDeletion(ctx context.Context, watcher clientv3.Watcher, key string, 
 
 func (c *candidate) compareCreateRevision(revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.CreateRevision(c.key), "=", revision)
+}
+
+// resign is release for the caller. After an unknown outcome it starts a cleanup, which any next acquisition must complete.
+func (c *candidate) resign(ctx context.Context) (hadKey bool, err error) {
+	c.adoptCleanup()
+	hadKey, c.mayRepeatResignation = c.key != "" || c.mayRepeatResignation, false
+	if c.key == "" {
+		return hadKey, nil
+	}
+	if err = c.release(ctx); isUnsettled(ctx, err) {
+		c.startCleanup()
+		c.mayRepeatResignation = true
+	}
+	return true, err
 }
 
 func (c *candidate) release(ctx context.Context) error {

@@ -13,7 +13,7 @@ const cleanupAttemptTimeout = 5 * time.Second
 // a failed call with a new Mutex for the same session and name, whose key the cleanup would otherwise delete.
 var cleanups sync.Map
 
-// cleanup removes the key of a failed acquisition. Its member cannot, if the response was lost or the member has died.
+// cleanup removes the key of a failed acquisition or release. Its member cannot, if the response was lost or the member has died.
 type cleanup struct {
 	cancel context.CancelFunc
 	done   chan struct{}

@@ -50,10 +50,8 @@ func (e *Election) Proclaim(ctx context.Context, value string) error {
 
 // Resign ends the session's leadership, if it has any. It may be repeated after an error.
 func (e *Election) Resign(ctx context.Context) error {
-	if e.candidate.adoptCleanup(); e.candidate.key == "" {
-		return nil
-	}
-	return e.candidate.release(ctx)
+	_, err := e.candidate.resign(ctx)
+	return err
 }
 
 // Leader returns the leader's key, or concurrency.ErrElectionNoLeader.

@@ -71,12 +71,14 @@ func (m *Mutex) renewOwnership(ctx context.Context, put clientv3.Op) error {
 	return nil
 }
 
-// Unlock deletes the key, and may be repeated after an error. It returns concurrency.ErrLockReleased if there is none.
+// Unlock deletes the key, and may be repeated after an error. After a timeout it goes on in the background, as for Lock.
+// It returns concurrency.ErrLockReleased if there is none.
 func (m *Mutex) Unlock(ctx context.Context) error {
-	if m.candidate.adoptCleanup(); m.candidate.key == "" {
+	hadKey, err := m.candidate.resign(ctx)
+	if !hadKey {
 		return concurrency.ErrLockReleased
 	}
-	return m.candidate.release(ctx)
+	return err
 }
 
 // IsOwner returns a comparison that holds only while the last acquisition lasts. Guard the owner's writes with it.

@@ -24,9 +24,9 @@ import (
 
 // callFaults is an interceptor below all others.
 type callFaults struct {
-	// delaysCreation makes the next write that can create a key time out, and passes it to lateCalls.
-	delaysCreation atomic.Bool
-	lateCalls      chan func(context.Context) error
+	// delaysCreation makes the next write that can create a key time out, and passes it to lateCalls. delaysDeletion does so for a deletion.
+	delaysCreation, delaysDeletion atomic.Bool
+	lateCalls                      chan func(context.Context) error
 	// isBlocking makes each call of the KV and Election services wait for the end of its context.
 	isBlocking atomic.Bool
 	// The call that reduces remainingCallCount to 0 runs cancelCall first.
@@ -43,8 +43,9 @@ func (f *callFaults) intercept(ctx context.Context, method string, request, resp
 		return status.FromContextError(ctx.Err()).Err()
 	}
 	txn, _ := request.(*pb.TxnRequest)
+	isDeletion := strings.HasSuffix(method, "/Resign") || len(txn.GetSuccess()) > 0 && txn.Success[0].GetRequestDeleteRange() != nil
 	isCreation := strings.HasSuffix(method, "/Campaign") || len(txn.GetSuccess()) > 0 && txn.Success[0].GetRequestPut() != nil
-	if !isCreation || !f.delaysCreation.CompareAndSwap(true, false) {
+	if isDelayed := isCreation && f.delaysCreation.CompareAndSwap(true, false) || isDeletion && f.delaysDeletion.CompareAndSwap(true, false); !isDelayed {
 		return invoke(ctx, method, request, response, conn, options...)
 	}
 	outgoing, _ := metadata.FromOutgoingContext(ctx)
@@ -188,5 +189,21 @@ func TestFailedLockOfAFormerOwnerLeavesNoKey(t *testing.T) {
 		}
 		require.NoError(t, owner.Unlock(ctx))
 		require.Zero(t, countKeys(ctx, t, etcd, "name/"))
+	})
+}
+
+func TestLateUnlockSparesTheNextMutexOfItsSession(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, faults *callFaults) {
+		session := newSession(t, etcd)
+		first, second := client.NewMutex(session, "name"), client.NewMutex(session, "name")
+		require.NoError(t, first.Lock(ctx))
+		faults.delaysDeletion.Store(true)
+		require.Error(t, first.Unlock(ctx))
+		require.NoError(t, second.Lock(ctx))
+		require.NoError(t, (<-faults.lateCalls)(ctx))
+		require.True(t, checkOwnership(ctx, t, etcd, second))
+		require.NoError(t, first.Unlock(ctx), "a repetition succeeds")
+		require.True(t, checkOwnership(ctx, t, etcd, second))
+		require.NoError(t, second.Unlock(ctx))
 	})
 }
