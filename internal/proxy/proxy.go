@@ -139,7 +139,8 @@ func (p *proxy) dialMembers(transportCredentials credentials.TransportCredential
 		client.DialOptions(client.Options{
 			ClusterName: p.config.ClusterName, Zone: p.config.Zone, ProbeInterval: p.config.ProbeInterval, Revisions: &p.revisions, OverloadTimeout: overloadTimeout,
 		}),
-		grpc.WithResolvers(p.members.resolver), grpc.WithTransportCredentials(transportCredentials), grpc.WithChainUnaryInterceptor(forwardQueuedHeader),
+		grpc.WithResolvers(p.members.resolver), grpc.WithContextDialer(newMemberDialer()),
+		grpc.WithTransportCredentials(transportCredentials), grpc.WithChainUnaryInterceptor(forwardQueuedHeader),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithIdleTimeout(0), grpc.WithPerRPCCredentials(&p.tokens),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: pingInterval}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingInterval, Timeout: pingInterval}),

@@ -39,6 +39,11 @@ func (c *Certificate) Issue(t testing.TB, commonName string) *Certificate {
 	}, c)
 }
 
+// IssueForHost returns a certificate, signed by c, for a server with the DNS name host.
+func (c *Certificate) IssueForHost(t testing.TB, host string) *Certificate {
+	return createCertificate(t, &x509.Certificate{DNSNames: []string{host}, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}}, c)
+}
+
 // NewClientConfig trusts c, and presents identity unless that is nil.
 func (c *Certificate) NewClientConfig(identity *Certificate) *tls.Config {
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
