@@ -41,7 +41,8 @@ type Store interface {
 	// it. The two objects are then independent. It returns ErrNotFound if sourceKey is vacant, and ErrCopyUnsupported if
 	// the caller must use Get and Put instead. Copy verifies no content: a damaged source gives a damaged target.
 	// digest is the target's MD5 as the store reports it. An encrypting store may report other bytes, or none.
-	Copy(ctx context.Context, sourceKey, targetKey string) (digest []byte, err error)
+	// A store that reports none may instead check sourceDigest, the source's MD5 or nil, and digest is then sourceDigest.
+	Copy(ctx context.Context, sourceKey, targetKey string, sourceDigest []byte) (digest []byte, err error)
 	// List returns the objects whose keys start with prefix, in byte order: the first limit of
 	// them, or all if limit is 0. Fewer than limit means that there are no more.
 	List(ctx context.Context, prefix string, limit int) ([]ObjectInfo, error)

@@ -142,12 +142,15 @@ func prepareAzureWrite(bucket *bucket, request storeRequest, faults *Faults) (pr
 		if container != request.bucketName {
 			return newFailedAction(errNotImplemented)
 		}
+		target.checksums[digest] = request.Header.Get("X-Ms-Source-Content-Md5")
 		prepared = prepareCopy(bucket, sourceKey, target)
 	} else {
 		prepared = prepareWrite(bucket, target)
 	}
 	prepared.respond = func(writer http.ResponseWriter) {
-		writer.Header().Set("Content-MD5", formatChecksum(digest))
+		if request.operation != operationCopy {
+			writer.Header().Set("Content-MD5", formatChecksum(digest))
+		}
 		writer.WriteHeader(http.StatusCreated)
 	}
 	return prepared

@@ -258,11 +258,11 @@ func (g guardedStore) Put(ctx context.Context, key string, body []byte) error {
 	return g.Store.Put(ctx, key, body)
 }
 
-func (g guardedStore) Copy(ctx context.Context, sourceKey, targetKey string) ([]byte, error) {
+func (g guardedStore) Copy(ctx context.Context, sourceKey, targetKey string, sourceDigest []byte) ([]byte, error) {
 	if err := g.confirmIdentity(ctx); err != nil {
 		return nil, err
 	}
-	return g.Store.Copy(ctx, sourceKey, targetKey)
+	return g.Store.Copy(ctx, sourceKey, targetKey, sourceDigest)
 }
 
 func (g guardedStore) Delete(ctx context.Context, keys ...string) error {

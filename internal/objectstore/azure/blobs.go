@@ -1,6 +1,7 @@
 package azure
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -55,18 +56,22 @@ func (d *driver) PutObject(ctx context.Context, name string, body []byte, condit
 }
 
 // CopyObject implements restbackend.Driver with Put Blob From URL. Copy Blob is asynchronous, and shows an empty target meanwhile.
-func (d *driver) CopyObject(ctx context.Context, sourceName, targetName string) (string, error) {
+func (d *driver) CopyObject(ctx context.Context, sourceName, targetName, sourceChecksum string) (string, error) {
 	request, source := d.newPutRequest(targetName, nil), d.buildBlobURL(sourceName)
 	if err := d.authorizer.authorizeCopySource(ctx, request, source, "/"+d.container+"/"+sourceName, d.getTime()); err != nil {
 		return "", err
 	}
 	request.Header.Set("X-Ms-Copy-Source", source.String())
+	// The service returns no MD5, but refuses the copy unless the bytes that it has read have this one.
+	if sourceChecksum != "" {
+		request.Header.Set("X-Ms-Source-Content-Md5", sourceChecksum)
+	}
 	response, err := d.fetchDocument(ctx, request)
 	// A server that ignores the source has stored an empty blob.
 	if err == nil && (response.Status != http.StatusCreated || response.Header.Get("Content-MD5") == computeChecksum(nil)) {
 		return "", fmt.Errorf("%w: a response with status %d does not confirm the content", objectstore.ErrCopyUnsupported, response.Status)
 	}
-	return response.Header.Get("Content-MD5"), err
+	return cmp.Or(response.Header.Get("Content-MD5"), sourceChecksum), err
 }
 
 func (d *driver) newDeleteRequest(name string) *restbackend.Request {

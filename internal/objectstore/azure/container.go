@@ -38,10 +38,16 @@ func (d *driver) CheckSettings(ctx context.Context, _ string) (advice []string, 
 	if advice, err = d.checkAccount(ctx); err != nil {
 		return nil, err
 	}
-	for _, check := range []func(context.Context) ([]string, error){d.checkContainer, d.checkService} {
-		moreAdvice, err := check(ctx)
+	for _, check := range []struct {
+		run          func(context.Context) ([]string, error)
+		deniedAdvice string
+	}{
+		{d.checkContainer, "the container's properties cannot be read: make sure that it is private, and has no immutability policy or legal hold"},
+		{d.checkService, "the Blob service's properties cannot be read without blobServices/read: make sure that soft delete, which the portal turns on, is off"},
+	} {
+		moreAdvice, err := check.run(ctx)
 		if errors.Is(err, objectstore.ErrAccessDenied) || errors.Is(err, objectstore.ErrRejected) {
-			continue
+			moreAdvice = []string{check.deniedAdvice}
 		} else if err != nil {
 			return nil, err
 		}
@@ -52,7 +58,7 @@ func (d *driver) CheckSettings(ctx context.Context, _ string) (advice []string, 
 
 func (d *driver) checkAccount(ctx context.Context) (advice []string, err error) {
 	response, err := d.fetchDocument(ctx, restbackend.NewRequest(http.MethodGet, d.buildContainerURL(url.Values{"restype": {"account"}, "comp": {"properties"}})))
-	// The role Storage Blob Data Contributor lacks this permission, but has those for the other checks.
+	// The role Storage Blob Data Contributor lacks this permission, but has that for the container's check.
 	if failure, isResponse := errors.AsType[*restbackend.ResponseError](err); isResponse && failure.Code == "AuthorizationPermissionMismatch" {
 		return []string{"the account's properties cannot be read without blobServices/getInfo/action: make sure that it is zone-redundant, and has a flat namespace"}, nil
 	} else if err != nil {

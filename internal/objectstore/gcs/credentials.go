@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -15,9 +16,13 @@ import (
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/google"
 
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore/restbackend"
 	"github.com/nilvane/tailrace/internal/objectstore/storehttp"
 )
+
+// A source of tokens can fail in a pod's first seconds.
+const maxTokenRetryCount, tokenRetryInterval = 10, time.Second
 
 const (
 	defaultEndpoint = "https://storage.googleapis.com"
@@ -61,17 +66,35 @@ func newTokenCache(ctx context.Context, endpoint restbackend.Endpoint, isEmulato
 	if err := endpoint.CheckEncryption(); err != nil && !isEmulator {
 		return nil, fmt.Errorf("the GCS %w (for an emulator, set STORAGE_EMULATOR_HOST instead)", err)
 	}
-	tokens, err := storehttp.NewCredentialCache(ctx, cmp.Or(options.Logger, slog.Default()), func(ctx context.Context) (string, time.Time, error) {
+	load := func(ctx context.Context) (string, time.Time, error) {
 		token, err := fetchToken(ctx, options)
 		if err != nil {
 			return "", time.Time{}, err
 		}
 		return token.AccessToken, token.Expiry, nil
-	})
-	if err != nil {
+	}
+	logger := cmp.Or(options.Logger, slog.Default())
+	tokens, err := storehttp.NewCredentialCache(ctx, logger, load)
+	for retryCount := 0; retryCount < maxTokenRetryCount && isTransientTokenError(err); retryCount++ {
+		if err = (scheduler.System{}).Sleep(ctx, tokenRetryInterval); err == nil {
+			tokens, err = storehttp.NewCredentialCache(ctx, logger, load)
+		}
+	}
+	if path := getCredentialsPath(options); err != nil && path != "" {
+		return nil, fmt.Errorf("cannot use the Google credentials in %q: %w", path, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("no Google credentials (set GOOGLE_APPLICATION_CREDENTIALS, attach a service account, or run `gcloud auth application-default login`): %w", err)
 	}
 	return tokens, nil
+}
+
+func isTransientTokenError(err error) bool {
+	failure, isResponse := errors.AsType[*oauth2.RetrieveError](err)
+	return isResponse && failure.Response != nil && (failure.Response.StatusCode >= http.StatusInternalServerError || failure.Response.StatusCode == http.StatusTooManyRequests)
+}
+
+func getCredentialsPath(options Options) string {
+	return cmp.Or(options.CredentialsFile, storehttp.TrimCredential(os.Getenv("GOOGLE_APPLICATION_CREDENTIALS")))
 }
 
 // fetchToken resolves the credentials anew, so it reads a replaced file and never returns a cached token that the store has rejected.
@@ -81,7 +104,7 @@ func fetchToken(ctx context.Context, options Options) (*oauth2.Token, error) {
 	}
 	// Some of the library's sources ignore the deadline of ctx.
 	ctx = context.WithValue(ctx, oauth2.HTTPClient, &http.Client{Timeout: storehttp.ResponseHeaderTimeout})
-	credentials, err := findCredentials(ctx, cmp.Or(options.CredentialsFile, storehttp.TrimCredential(os.Getenv("GOOGLE_APPLICATION_CREDENTIALS"))))
+	credentials, err := findCredentials(ctx, getCredentialsPath(options))
 	if err != nil {
 		return nil, err
 	}

@@ -79,7 +79,7 @@ func (d *driver) PutObject(ctx context.Context, name string, body []byte, condit
 
 // CopyObject implements restbackend.Driver. A rewrite takes several requests only if the
 // storage class or the encryption key changes, and the target appears with the last.
-func (d *driver) CopyObject(ctx context.Context, sourceName, targetName string) (string, error) {
+func (d *driver) CopyObject(ctx context.Context, sourceName, targetName, _ string) (string, error) {
 	path := formatObjectPath(sourceName) + "/rewriteTo/b/" + d.bucket + formatObjectPath(targetName)
 	for query := (url.Values{"fields": {"kind,done,rewriteToken,resource/md5Hash"}}); ; {
 		var progress struct {

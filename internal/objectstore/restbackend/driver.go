@@ -20,8 +20,8 @@ type Driver interface {
 	GetVersion(header http.Header) objectstore.Version
 	// PutObject returns the header of a response that confirms body, or objectstore.ErrExists if condition is false.
 	PutObject(ctx context.Context, name string, body []byte, condition Condition) (http.Header, error)
-	// CopyObject returns the target's MD5 in base64, or "".
-	CopyObject(ctx context.Context, sourceName, targetName string) (string, error)
+	// CopyObject returns the target's MD5 in base64, or "". sourceChecksum is the source's, in the same form.
+	CopyObject(ctx context.Context, sourceName, targetName, sourceChecksum string) (string, error)
 	// ListObjects returns one page, with names as its keys.
 	ListObjects(ctx context.Context, query ListQuery) (storehttp.Page, error)
 	// DeleteObject may return objectstore.ErrNotFound.

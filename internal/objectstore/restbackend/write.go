@@ -46,10 +46,10 @@ func (b *backend) putObject(ctx context.Context, operation storehttp.Operation, 
 }
 
 // Copy implements objectstore.Store.
-func (b *backend) Copy(ctx context.Context, sourceKey, targetKey string) ([]byte, error) {
+func (b *backend) Copy(ctx context.Context, sourceKey, targetKey string, sourceDigest []byte) ([]byte, error) {
 	var encodedDigest string
 	err := b.sendRequest(storehttp.OperationCopy, targetKey, func() (err error) {
-		encodedDigest, err = b.driver.CopyObject(ctx, b.qualifyKey(sourceKey), b.qualifyKey(targetKey))
+		encodedDigest, err = b.driver.CopyObject(ctx, b.qualifyKey(sourceKey), b.qualifyKey(targetKey), base64.StdEncoding.EncodeToString(sourceDigest))
 		return err
 	})
 	digest, _ := base64.StdEncoding.DecodeString(encodedDigest) // Malformed text matches no MD5.

@@ -33,7 +33,7 @@ func TestCopyEndsWhenUploadIsNeeded(t *testing.T) {
 				test.failureCount--
 				return &test.outcome
 			}
-			_, err := store.Copy(ctx, "cluster.json", "target")
+			_, err := store.Copy(ctx, "cluster.json", "target", nil)
 			assert.ErrorIs(t, err, test.expected, name)
 		})
 	}
@@ -41,7 +41,7 @@ func TestCopyEndsWhenUploadIsNeeded(t *testing.T) {
 
 func TestCopyWaitsOutOutage(t *testing.T) {
 	runWithStore(t, func(ctx context.Context, store retry.Store, client *simstore.Client) {
-		_, err := store.Copy(ctx, "cluster.json", "target")
+		_, err := store.Copy(ctx, "cluster.json", "target", nil)
 		require.ErrorIs(t, err, objectstore.ErrNotFound)
 		require.NoError(t, store.Put(ctx, "cluster.json", []byte("body")))
 		client.Outage = simstore.OutageDropRequests
@@ -49,7 +49,7 @@ func TestCopyWaitsOutOutage(t *testing.T) {
 			_ = store.Scheduler.Sleep(ctx, 10*time.Minute) // The context outlives the outage.
 			client.Outage = simstore.OutageNone
 		})
-		_, err = store.Copy(ctx, "cluster.json", "target")
+		_, err = store.Copy(ctx, "cluster.json", "target", nil)
 		require.NoError(t, err)
 		body, err := store.Get(ctx, "target")
 		require.NoError(t, err)

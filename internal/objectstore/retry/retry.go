@@ -148,10 +148,10 @@ func (s Store) DoUnlessTooLarge(ctx context.Context, key string, attempt func(ct
 
 // Copy copies an object within the store. It may also return objectstore.ErrCopyUnsupported, or ErrUnreadable
 // if the copy keeps failing while the store is available. After either, the caller must upload the content.
-func (s Store) Copy(ctx context.Context, sourceKey, targetKey string) (digest []byte, err error) {
+func (s Store) Copy(ctx context.Context, sourceKey, targetKey string, sourceDigest []byte) (digest []byte, err error) {
 	s.CountsAnyFailure = true
 	err = doUntilError(ctx, sourceKey, objectstore.ErrCopyUnsupported, s.DoRead, func(ctx context.Context) (err error) {
-		digest, err = s.Store.Copy(ctx, sourceKey, targetKey)
+		digest, err = s.Store.Copy(ctx, sourceKey, targetKey, sourceDigest)
 		return err
 	})
 	return digest, err

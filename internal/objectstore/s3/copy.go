@@ -16,7 +16,7 @@ import (
 
 // Copy implements objectstore.Store. S3 sends status 200 before the copy has finished, so only the
 // body tells the result. The SDK converts an error document in such a response to status 500.
-func (b *backend) Copy(ctx context.Context, sourceKey, targetKey string) (digest []byte, err error) {
+func (b *backend) Copy(ctx context.Context, sourceKey, targetKey string, _ []byte) (digest []byte, err error) {
 	if b.isDirectoryBucket() { // It holds only log entries, which nothing copies within a bucket.
 		return nil, objectstore.ErrCopyUnsupported
 	}

@@ -68,7 +68,7 @@ func (r *Repository) testCopy(ctx context.Context, source File, targetKey string
 }
 
 func (r *Repository) copyChunk(ctx context.Context, sourceKey, targetKey string, expectedDigest [md5.Size]byte) error {
-	digest, err := r.store.Copy(ctx, sourceKey, targetKey)
+	digest, err := r.store.Copy(ctx, sourceKey, targetKey, expectedDigest[:])
 	if err == nil && !bytes.Equal(digest, expectedDigest[:]) {
 		err = fmt.Errorf("the store reports the MD5 %x, expected %x", digest, expectedDigest)
 	}

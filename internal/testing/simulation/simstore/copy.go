@@ -8,7 +8,7 @@ import (
 )
 
 // Copy implements objectstore.Store. As on S3, it is a PUT of targetKey without a body.
-func (c *Client) Copy(ctx context.Context, sourceKey, targetKey string) ([]byte, error) {
+func (c *Client) Copy(ctx context.Context, sourceKey, targetKey string, _ []byte) ([]byte, error) {
 	var digest [md5.Size]byte
 	err := c.sendRequest(ctx, OperationPut, targetKey, 0, func(Outcome) (int, error) {
 		body, exists := c.bucket.Lookup(sourceKey)
