@@ -17,7 +17,7 @@ image:
   pullSecrets: []
 
 tls:
-  # A Secret with tls.crt and tls.key for the Service's name, and ca.crt, which verifies the clients. Required.
+  # A Secret with tls.crt and tls.key for the names of both Services, and ca.crt, which verifies the clients. Required.
   secretName: ""
 
 # For workload identity, annotate the account with its role, and on Azure add the pod label azure.workload.identity/use: "true".

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nilvane/tailrace/internal/cluster"
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/backends"
 )
 
@@ -19,6 +22,7 @@ func newInitCommand() *cobra.Command {
 	flags, durability := addStoreFlags(command), addDurabilityFlag(command)
 	segmentSize, logStoreURLs := addSegmentSizeFlag(command), addLogStoreFlag(command)
 	settings := addSettingsFlags(command.Flags(), true)
+	allowsExisting := command.Flags().Bool("allow-existing", false, "succeed without a change if the prefix has a cluster that was created with this --cluster-name")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx := command.Context()
 		identity, err := cluster.NewIdentity(*segmentSize)
@@ -31,6 +35,14 @@ func newInitCommand() *cobra.Command {
 		store, err := flags.openStore(ctx)
 		if err != nil {
 			return err
+		}
+		if *allowsExisting {
+			existing, err := cluster.Load(ctx, store)
+			if err == nil {
+				return reportExistingCluster(command.OutOrStdout(), store.Location(), existing, identity.InitialSettings.ClusterName)
+			} else if !errors.Is(err, cluster.ErrNotInitialized) {
+				return fmt.Errorf("%s: %w", store.Location(), err)
+			}
 		}
 		logStores, err := backends.OpenLogStores(ctx, *logStoreURLs, flags.options)
 		if err != nil {
@@ -49,6 +61,15 @@ func newInitCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// reportExistingCluster compares the names, so that a mistyped --store does not select another cluster.
+func reportExistingCluster(output io.Writer, location objectstore.Location, existing cluster.Identity, expectedName string) error {
+	if name := existing.InitialSettings.ClusterName; name != expectedName {
+		return fmt.Errorf("%s: %w: it was created with --cluster-name %q, not %q", location, cluster.ErrAlreadyInitialized, name, expectedName)
+	}
+	_, err := fmt.Fprintf(output, "Cluster %x already exists at %s\n", existing.ClusterID, location)
+	return err
 }
 
 func addSegmentSizeFlag(command *cobra.Command) *uint64 {

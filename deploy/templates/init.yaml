@@ -16,14 +16,15 @@ metadata:
     helm.sh/hook: pre-install
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
 spec:
-  backoffLimit: 0
+  # Workload identity can fail in a pod's first seconds.
+  backoffLimit: 3
   template:
     {{- include "tailrace.storePod" (list . "init") | nindent 4 }}
       restartPolicy: Never
       containers:
         - name: init
           {{- include "tailrace.containerSettings" . | nindent 10 }}
-          args: {{ concat (list "init" (printf "--store=%s" .Values.store) (printf "--cluster-name=%s" .Values.clusterName)) .Values.init.extraArgs | toJson }}
+          args: {{ concat (list "init" "--allow-existing" (printf "--store=%s" .Values.store) (printf "--cluster-name=%s" .Values.clusterName)) .Values.init.extraArgs | toJson }}
           env: {{ toJson .Values.env }}
           envFrom: {{ toJson .Values.envFrom }}
 {{- end }}

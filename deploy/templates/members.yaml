@@ -93,6 +93,18 @@ spec:
   ports:
     - {name: client, port: 2379}
 ---
+# No member is ready in an outage of the store, but each still answers stale reads.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}-stale
+  labels: {{ $labels }}
+spec:
+  publishNotReadyAddresses: true
+  selector: {{ $labels }}
+  ports:
+    - {name: client, port: 2379}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

@@ -110,10 +110,18 @@ func TestChartInstallsAndItsContainersServe(t *testing.T) {
 	job.Env = devcluster.BuildEnvironment(devcluster.AccessKey)
 	output, err := job.CombinedOutput()
 	require.NoError(t, err, string(output))
+	// A tool that renders the chart itself runs the job at each sync.
+	repeatedJob := exec.CommandContext(t.Context(), initialization[0], initialization[1:]...)
+	repeatedJob.Env = job.Env
+	output, err = repeatedJob.CombinedOutput()
+	require.NoError(t, err, string(output))
+	require.NotEqual(t, "0", client.requireSuccess("get job tailrace-init --output jsonpath={.spec.backoffLimit}"))
 	client.requireSuccess(`patch job tailrace-init --subresource status --patch {"status":{"startTime":"2026-01-01T00:00:00Z","completionTime":"2026-01-01T00:00:01Z","succeeded":1,` +
 		`"conditions":[{"type":"SuccessCriteriaMet","status":"True"},{"type":"Complete","status":"True"}]}}`)
 	require.NoError(t, <-installed)
 	client.requireSuccess("get serviceaccount/tailrace service/tailrace pdb/tailrace hpa/tailrace podmonitor/tailrace configmap/tailrace-dashboard")
+	require.Empty(t, client.requireSuccess("get service tailrace --output jsonpath={.spec.publishNotReadyAddresses}"))
+	require.Equal(t, "true", client.requireSuccess("get service tailrace-stale --output jsonpath={.spec.publishNotReadyAddresses}"))
 	require.Equal(t, "TailraceUnavailable", client.requireSuccess("get prometheusrule tailrace --output jsonpath={.spec.groups[0].rules[0].alert}"))
 
 	// The certificate names 127.0.0.1 as it would the Service.
