@@ -29,7 +29,8 @@ func newImportCommand() *cobra.Command {
 		Use:   "import [SNAPSHOT]",
 		Short: "Create a cluster under an empty prefix from etcd's data",
 		Long: "Create a cluster under an empty prefix with the keys, revisions, leases, users and roles of etcd.\n" +
-			"The source is a file from `etcdctl snapshot save`, or the running etcd at --endpoints.",
+			"The source is the running etcd at --endpoints, or a file from `etcdctl snapshot save`,\n" +
+			"which needs --no-later-writes or --ignore-later-writes.",
 		Args: cobra.MaximumNArgs(1),
 	}
 	i := importer{
@@ -39,6 +40,7 @@ func newImportCommand() *cobra.Command {
 			"accept that etcd has writes after the snapshot: lose them, and start above their revisions"),
 	}
 	follows := command.Flags().Bool("follow", false, "keep up with the running etcd at --endpoints, with its history, until SIGUSR1 requests the cut-over")
+	isFinal := command.Flags().Bool("no-later-writes", false, "confirm that etcd accepted no write after the file was saved, and continue at its revision")
 	var fileOptions etcdsnapshot.Options
 	command.Flags().BoolVar(&fileOptions.SkipsHashCheck, "skip-hash-check", false, "accept a file without a checksum, such as the db file of a stopped etcd member")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -52,10 +54,13 @@ func newImportCommand() *cobra.Command {
 			return errors.New("--start-revision needs --ignore-later-writes")
 		case fileOptions.SkipsHashCheck && !hasFile:
 			return errors.New("--skip-hash-check needs a file")
+		case *isFinal && !hasFile:
+			return errors.New("--no-later-writes needs a file")
+		case hasFile && *isFinal == *i.ignoresLaterWrites:
+			return errors.New("a file does not show whether etcd accepted writes after it was saved: " +
+				"give either --no-later-writes if it accepted none, or --ignore-later-writes, which loses them and issues none of their revisions again")
 		case hasFile:
-			if !*i.ignoresLaterWrites {
-				slog.Warn("a file does not show whether etcd accepted later writes; if it did, import with --ignore-later-writes, or their revisions are issued again")
-			}
+			slog.Info("a file has only the keys of etcd's v3 API, and none of the v2 API")
 			return i.run(func(ctx context.Context) error { return useSnapshot(ctx, arguments[0], fileOptions, i.loadContents) })
 		case *follows:
 			return i.followRunningEtcd()
@@ -81,6 +86,7 @@ func (i importer) importRunningEtcd(ctx context.Context) error {
 		return err
 	}
 	defer etcd.Client.Close()
+	i.connection.reportV2Keys(ctx)
 	path := filepath.Join(i.options.Directory, "etcd.db")
 	if err := etcd.SaveSnapshot(ctx, path); err != nil {
 		return err
@@ -118,6 +124,7 @@ func (i importer) followRunningEtcd() error {
 			return err
 		}
 		defer etcd.Client.Close()
+		i.connection.reportV2Keys(ctx)
 		if err := i.selectSettings(command.DefaultSettings()); err != nil {
 			return err
 		}

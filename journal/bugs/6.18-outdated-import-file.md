@@ -1,6 +1,6 @@
 # 6.18 The import of an outdated file issues revisions again
 
-Status: open; an attempt failed, and no fix keeps the documented import
+Status: fixed by a change of the default
 
 ## Found by
 
@@ -16,20 +16,20 @@ A file does not show whether etcd accepted later writes.
 
 ## Fix
 
-None. An outdated file equals a current one, byte for byte. For a current one, 0.2 documents that the import succeeds at etcd's revision plus one.
-So a refusal or a higher start would break every correct use. The command warns, and names `--ignore-later-writes`.
+An outdated file equals a current one, byte for byte. So `import FILE` refuses unless it gets `--no-later-writes` or `--ignore-later-writes`.
+Up to 0.4 it only warned. A wrong `--no-later-writes` still issues revisions again.
 
-An attempt started at the clock revision, but compacted only up to the file's revision plus one. It ran on real processes, with a file at revision 2 and etcd at 7.
+An earlier attempt started at the clock revision, but compacted only up to the file's revision plus one. It ran on real processes, with a file at revision 2 and etcd at 7.
 The first put got revision 4027179442982, and a watch from revision 3 resumed. But a watch from 8 resumed too, without learning of the lost writes, and a read at revision 7
 returned another value than etcd's. It was undone: it gave up the documented revision in every import, and the clients of lost writes still got wrong answers without an error.
 
 ## Cost
 
-None.
+A script that imports a file needs one of the two flags.
 
 ## Test
 
-The expected failure `TestImportOfOutdatedFileRepeatsNoRevision` in `tests/etcd`.
+`TestImportOfOutdatedFileRepeatsNoRevision` in `tests/etcd`.
 
 ## Testers' runs
 

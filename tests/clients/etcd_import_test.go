@@ -5,6 +5,7 @@ package clients_test
 import (
 	"flag"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,10 +27,11 @@ import (
 
 var olderEtcdPaths = flag.String("older-etcd", "etcd", "comma-separated etcd executables to import from")
 
-func startOlderEtcd(t *testing.T, executable, directory string) (endpoint string, stop func()) {
+func startOlderEtcd(t *testing.T, executable, directory string, flags ...string) (endpoint string, stop func()) {
 	endpoint, peerURL := "http://"+teststore.ReserveAddress(t), "http://"+teststore.ReserveAddress(t)
 	command := exec.CommandContext(t.Context(), executable, "--data-dir", directory, "--listen-client-urls", endpoint, "--advertise-client-urls", endpoint,
 		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
+	command.Args = append(command.Args, flags...)
 	require.NoError(t, command.Start())
 	stop = func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
@@ -84,7 +86,7 @@ func checkImports(t *testing.T, executable string) {
 
 	importFile := func(path string, flags ...string) (*teststore.Server, string, error) {
 		store := teststore.Start(t, teststore.Devstore)
-		output, err := testcluster.NewCommand(t, 2*time.Minute, append([]string{"import", path, "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint}, flags...)...).CombinedOutput()
+		output, err := testcluster.NewCommand(t, 2*time.Minute, append([]string{"import", path, "--no-later-writes", "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint}, flags...)...).CombinedOutput()
 		return store, string(output), err
 	}
 	requireImport := func(path string, flags ...string) {
@@ -102,4 +104,21 @@ func checkImports(t *testing.T, executable string) {
 	_, output, _ = importFile(databasePath)
 	require.Contains(t, output, "needs --skip-hash-check")
 	requireImport(databasePath, "--skip-hash-check")
+}
+
+func TestImportReportsV2Keys(t *testing.T) {
+	t.Parallel()
+	endpoint, _ := startOlderEtcd(t, "etcd", t.TempDir(), "--enable-v2")
+	runImport := func() string {
+		store := teststore.Start(t, teststore.Devstore)
+		output, err := testcluster.NewCommand(t, 2*time.Minute, "import", "--endpoints", endpoint, "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return string(output)
+	}
+	require.NotContains(t, runImport(), "v2 API")
+	request := testassert.RequireOK(http.NewRequestWithContext(t.Context(), http.MethodPut, endpoint+"/v2/keys/network/subnet?value=v", nil))(t)
+	response := testassert.RequireOK(http.DefaultClient.Do(request))(t)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusCreated, response.StatusCode)
+	require.Contains(t, runImport(), "omitting the keys of etcd's v2 API")
 }

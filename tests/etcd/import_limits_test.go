@@ -12,10 +12,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
+	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/ops/migrate"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/teststore"
 )
 
 func TestExportReadsManyLeasesOfDistantEtcd(t *testing.T) {
@@ -44,6 +45,12 @@ func TestImportOfOutdatedFileRepeatsNoRevision(t *testing.T) {
 	for range 5 {
 		issuedRevision = testassert.RequireOK(etcd.Client.Put(ctx, "key", ""))(t).Header.Revision
 	}
-	revision := testassert.RequireOK(connectAs(t, "", loadCluster(t, "import", path)).Put(ctx, "key", ""))(t).Header.Revision
-	assert.Greater(knownbug.ExpectFailure(t, "6.18"), revision, issuedRevision)
+	store := teststore.Start(t, teststore.Devstore)
+	for _, flags := range [][]string{nil, {"--no-later-writes", "--ignore-later-writes"}} {
+		output, err := testcluster.NewCommand(t, requestTimeout, append([]string{"import", path, "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint}, flags...)...).CombinedOutput()
+		require.Error(t, err, "%s", output)
+		require.Contains(t, string(output), "give either --no-later-writes")
+	}
+	revision := testassert.RequireOK(connectAs(t, "", loadCluster(t, "import", path, "--ignore-later-writes")).Put(ctx, "key", ""))(t).Header.Revision
+	assert.Greater(t, revision, issuedRevision)
 }

@@ -108,7 +108,7 @@ func TestImportAndBackupKeepWhatEtcdHeld(t *testing.T) {
 	imported := loadCluster(t, "import", "--endpoints", source, "--user", "root:root")
 	assert.Equal(t, sourceRevision+1, requireContents(imported))
 	snapshot := saveSnapshot(source)
-	assert.Equal(t, sourceRevision+1, requireContents(loadCluster(t, "import", snapshot)))
+	assert.Equal(t, sourceRevision+1, requireContents(loadCluster(t, "import", snapshot, "--no-later-writes")))
 	assert.Greater(t, requireContents(loadCluster(t, "import", snapshot, "--ignore-later-writes")), sourceRevision+1e9)
 	assert.Greater(t, requireContents(loadCluster(t, "restore", saveSnapshot(imported))), sourceRevision+1e9)
 

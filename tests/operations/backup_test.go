@@ -192,7 +192,7 @@ func TestRestoreRefusesBadInputWithoutWriting(t *testing.T) {
 		assert.Contains(t, requireFailure(t, store, "restore", path), expected)
 	}
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	assert.Contains(t, requireFailure(t, store, "import", path), "`tailrace restore` reads those")
+	assert.Contains(t, requireFailure(t, store, "import", path, "--no-later-writes"), "`tailrace restore` reads those")
 	assert.Contains(t, requireFailure(t, store, "import"), "either a snapshot file or --endpoints")
 	requireSuccess(t, store, "init")
 	assert.Contains(t, requireFailure(t, store, "restore", path), "already initialised")
