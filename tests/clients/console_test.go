@@ -34,6 +34,6 @@ func TestConsoleInChromium(t *testing.T) {
 	cluster.Members[2].Kill()
 
 	_, err := runProgram(ctx, "env", "ENDPOINT="+cluster.Endpoints()[0], "PASSWORD="+password, "CHROMIUM="+testassert.RequireOK(exec.LookPath("chromium"))(t),
-		"node", "--test", "console/console.test.js")
+		fmt.Sprint("MEMBER_PID=", cluster.Members[0].PID()), "node", "--test", "console/console.test.js")
 	require.NoError(t, err)
 }

@@ -3,8 +3,9 @@ import assert from 'node:assert/strict';
 import { after, test } from 'node:test';
 import { chromium } from 'playwright-core';
 import { compareLines } from '../../../internal/api/console/static/difference.js';
+import { formatKey } from '../../../internal/api/console/static/format.js';
 
-const { ENDPOINT = '', PASSWORD = '', CHROMIUM, SCREENSHOT_DIRECTORY } = process.env;
+const { ENDPOINT = '', PASSWORD = '', CHROMIUM, MEMBER_PID, SCREENSHOT_DIRECTORY } = process.env;
 const browser = await chromium.launch({ executablePath: CHROMIUM, args: ['--disable-quic', '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1'] });
 after(() => browser.close());
 
@@ -88,6 +89,79 @@ test('the key browser pages, and shows changes only as text', async t => {
 test('a wrong password is named', async t => {
   const { expectText } = await openConsole(t, 'app', 'wrong');
   await expectText(/authentication failed/, 'login');
+});
+
+test('each view ages, and the page warns while its member hangs', async t => {
+  const { page, openView, expectText } = await openConsole(t, 'root');
+  await expectText(/Loaded \d+ s ago.*Members/);
+  for (const name of ['Clients', 'Leases', 'Watchers', 'Keys', 'Locks']) {
+    await openView(name);
+    await expectText(/Loaded \d+ s ago/);
+  }
+  const warning = page.getByText('The member does not answer');
+  process.kill(Number(MEMBER_PID), 'SIGSTOP');
+  try {
+    await warning.waitFor();
+    await expectText(/Loaded ([2-9]|\d\d+) s ago.*holder/);
+  } finally {
+    process.kill(Number(MEMBER_PID), 'SIGCONT');
+  }
+  await warning.waitFor({ state: 'hidden' });
+});
+
+/** @type {(method: string, request: object, token?: string) => Promise<Response>} */
+const callMember = (method, request, token = '') => fetch(`${ENDPOINT}/v3/${method}`, { method: 'POST', body: JSON.stringify(request), headers: { Authorization: token } });
+
+test('Show loads the value again', async t => {
+  const { token } = await (await callMember('auth/authenticate', { name: 'root', password: PASSWORD })).json();
+  /** @type {(value: string) => Promise<void>} */
+  const putValue = async value => assert.ok((await callMember('kv/put', { key: btoa('/app/shown'), value: btoa(value) }, token)).ok);
+  await putValue('first value');
+  const { page, openView, expectText } = await openConsole(t, 'root');
+  await openView('Keys', '/app/shown');
+  await page.getByRole('button', { name: 'Show the history of exactly this key' }).click();
+  await expectText(/first value/);
+  await putValue('second value');
+  await page.getByRole('button', { name: 'Show', exact: true }).last().click();
+  await expectText(/The value of revision \d+, with no lease.*second value/);
+});
+
+test('the page recovers from a failed start, and explains a new login', async t => {
+  const { page, openView, expectText } = await openConsole(t, 'root');
+  await expectText(/Members/);
+  await page.route('**/tailrace/session', route => route.fulfill({ status: 401, json: { error: 'failed', message: 'invalid auth token' } }), { times: 1 });
+  await page.getByRole('link', { name: 'Locks' }).click();
+  await expectText(/The login has expired/);
+  await page.route('**/tailrace/session', route => route.fulfill({ status: 503, body: 'unavailable' }), { times: 1 });
+  await page.reload();
+  await page.getByLabel('User').fill('root');
+  await page.getByLabel('Password').fill(PASSWORD);
+  await page.keyboard.press('Enter');
+  await openView('Leases');
+});
+
+test('a chart has a gap where it has no samples', async t => {
+  const { page } = await openConsole(t, 'root');
+  const lineCount = await page.evaluate(async path => {
+    const { createChart } = await import(path);
+    return createChart('', [0, 4000, 49_000, 53_000].map(time => ({ time })), String, { Series: () => 1 }).querySelectorAll('polyline').length;
+  }, '/ui/chart.js');
+  assert.equal(lineCount, 2);
+});
+
+test('known issue 17.7 still shows: Back on an open key leaves Keys', async t => {
+  const { page, openView, expectText } = await openConsole(t, 'root');
+  await openView('Locks');
+  await openView('Keys', '/app/many/000');
+  await page.getByRole('button', { name: 'Show the history of exactly this key' }).click();
+  await expectText(/Back to the list/);
+  await page.goBack();
+  assert.equal(new URL(page.url()).hash, '#Locks', 'if this is fixed, expect #Keys, and remove the entry in the manual');
+});
+
+test('no two keys have one name', () => {
+  const keys = ['\xff', '\\xff', '\\x5cxff', '\\\xff', '\\\\xff', '\x01', '\\u{1}'];
+  assert.equal(new Set(keys.map(key => formatKey(btoa(key)))).size, keys.length);
 });
 
 test('a difference rebuilds both values', () => {

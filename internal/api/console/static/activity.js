@@ -1,6 +1,6 @@
 // The views of what clients do: their load, locks, leases and watches.
 import { buildPrefixRange, encodeText, fetchMessage, pageSize } from './api.js';
-import { createAlert, createCode, createElement, createNote, createPager, createPrefixField, createQuery, createSelect, createTable } from './dom.js';
+import { createAgeNote, createAlert, createCode, createElement, createNote, createPager, createPrefixField, createQuery, createSelect, createTable } from './dom.js';
 import { escapeText, formatDate, formatDuration, formatKey, formatLeaseID, formatNumber, formatSize } from './format.js';
 
 const usageRowCount = 20, waiterCount = 5;
@@ -30,7 +30,7 @@ export function createClientView() {
           formatSize(row.bytes), formatDate(row.peak_date),
         ])),
     ]);
-    return [...describeMissingMembers(coverage), ...tables];
+    return [createAgeNote(), ...describeMissingMembers(coverage), ...tables];
   });
 }
 
@@ -46,7 +46,7 @@ export function createLockView() {
       [createCode(formatKey(name)), 'holder', ...describeCandidate(holder)],
       ...waiters.map((waiter, index) => ['', `waiter ${index + 1} of ${formatNumber(count)}`, ...describeCandidate(waiter)]),
     ]);
-    return { content: [createTable(['Lock', 'Role', 'User', 'Address', 'Lease', '#Age', '#TTL left'], rows)], nextPageToken: page.next_page_token };
+    return { content: [createTable(['Lock', 'Role', 'User', 'Address', 'Lease', '#Age', '#TTL left, at least'], rows)], nextPageToken: page.next_page_token };
   })]);
 }
 
@@ -57,7 +57,7 @@ export function createLeaseView() {
       createCode(formatLeaseID(lease.id)), formatDuration(lease.granted_ttl), formatDuration(lease.remaining_ttl),
       createCode([...(lease.keys ?? []).map(formatKey), ...lease.has_more_keys ? ['…'] : []].join('\n')),
     ]);
-    return { content: [createNote(`${formatNumber(page.total_count)} leases`), createTable(['Lease', '#TTL', '#Left', 'Keys'], rows)], nextPageToken: page.next_page_token };
+    return { content: [createNote(`${formatNumber(page.total_count)} leases`), createTable(['Lease', '#TTL', '#Left, at least', 'Keys'], rows)], nextPageToken: page.next_page_token };
   });
 }
 

@@ -1,7 +1,7 @@
 // The calls of the JSON gateway. Keys are strings with one character for each byte.
 
 export const pageSize = 100;
-const timeoutMilliseconds = 30_000;
+const timeoutMilliseconds = 30_000, probeTimeoutMilliseconds = 3000;
 
 // It is only in memory, so neither a URL nor the browser's storage ever has it.
 let token = '';
@@ -38,6 +38,16 @@ export async function fetchMessages(method, request) {
  */
 export async function fetchMessage(method, request = {}) {
   return (await fetchMessages(method, request))[0];
+}
+
+/** Reports whether the member answers a request that needs neither a login nor the store. */
+export function probeMember() {
+  return fetch('../version', { cache: 'no-store', signal: AbortSignal.timeout(probeTimeoutMilliseconds) }).then(response => response.ok, () => false);
+}
+
+/** Reports whether the visitor has logged in. */
+export function hasToken() {
+  return token !== '';
 }
 
 /**

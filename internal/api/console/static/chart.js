@@ -1,6 +1,8 @@
 import { createElement } from './dom.js';
 
 export const chartMinutes = 10;
+// A longer time between two samples shows as a gap.
+const maxSampleIntervalMilliseconds = 12_000;
 const width = 300, height = 100, top = 16;
 
 /**
@@ -27,11 +29,13 @@ export function createChart(title, samples, formatValue, series) {
   const newest = samples[samples.length - 1];
   const minutes = Math.min(Math.max(Math.ceil((newest.time - samples[0].time) / 60_000), 1), chartMinutes);
   const highest = Math.max(...Object.values(series).flatMap(getValue => samples.map(getValue)));
-  const lines = Object.values(series).map((getValue, index) => {
-    const points = samples.map(sample => [width * (1 - (newest.time - sample.time) / 60_000 / minutes), height - (height - top) * getValue(sample) / (highest || 1)]);
+  const starts = [...samples.keys()].filter(index => index === 0 || samples[index].time - samples[index - 1].time > maxSampleIntervalMilliseconds);
+  const segments = starts.map((start, index) => samples.slice(start, starts[index + 1]));
+  const lines = Object.values(series).flatMap((getValue, index) => segments.map(segment => {
+    const points = segment.map(sample => [width * (1 - (newest.time - sample.time) / 60_000 / minutes), height - (height - top) * getValue(sample) / (highest || 1)]);
     // A repeated point makes a single sample visible.
     return createShape('polyline', { class: `series-${index}`, points: [points[0], ...points].join(' ') });
-  });
+  }));
   const legend = Object.entries(series).map(([name, getValue], index) =>
     createElement('span', { className: `series-${index}` }, `${name} ${formatValue(getValue(newest))}`));
   return createElement('figure', {}, createElement('figcaption', {}, title), createElement('div', { className: 'legend' }, ...legend),

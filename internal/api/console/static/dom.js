@@ -1,5 +1,6 @@
 // The elements that the views share. A string only ever becomes a text node.
 import { LoginError } from './api.js';
+import { formatDuration } from './format.js';
 
 /** @typedef {Node | string} Child */
 
@@ -19,6 +20,19 @@ export function createElement(tag, properties, ...children) {
 /** @param {string} text */
 export function createNote(text) {
   return createElement('p', { className: 'muted' }, text);
+}
+
+/** Returns a note with the age of data that has just arrived, which updateAges keeps current. */
+export function createAgeNote() {
+  const note = createNote('Loaded 0 s ago');
+  note.dataset.loadTime = String(Date.now());
+  return note;
+}
+
+export function updateAges() {
+  for (const note of /** @type {NodeListOf<HTMLElement>} */ (document.querySelectorAll('[data-load-time]'))) {
+    note.textContent = `Loaded ${formatDuration((Date.now() - Number(note.dataset.loadTime)) / 1000)} ago`;
+  }
 }
 
 /** @param {string} text */
@@ -75,6 +89,7 @@ export function createPager(loadPage) {
   /** @type {(tokens: string[]) => Promise<Child[]>} */
   const buildPage = async tokens => {
     const { content, nextPageToken = '' } = await loadPage(tokens.at(-1) ?? '');
+    content.unshift(createAgeNote());
     if (tokens.length === 0 && !nextPageToken) return content;
     /** @type {(text: string, disabled: boolean, target: string[]) => Node} */
     const createButton = (text, disabled, target) => createElement('button', { disabled, onclick: () => showContent(container, buildPage(target)) }, text);

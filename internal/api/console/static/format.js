@@ -38,11 +38,11 @@ export function escapeText(text = '') {
 }
 
 /**
- * Returns UTF-8 as it is, and otherwise escapes each byte outside ASCII.
+ * Returns UTF-8 as it is, and otherwise escapes each byte outside ASCII. It also escapes a backslash that would pass for the start of an escape.
  * @param {Base64} [encoded]
  */
 export function decodeBytes(encoded = '') {
-  const bytes = atob(encoded);
+  const bytes = atob(encoded).replace(/\\(?=x[\da-f]{2}|u\{)/g, '\\x5c');
   try {
     return new TextDecoder('utf-8', { fatal: true, ignoreBOM: true }).decode(Uint8Array.from(bytes, byte => byte.charCodeAt(0)));
   } catch {

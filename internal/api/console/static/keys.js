@@ -1,14 +1,14 @@
 // The key browser.
 import { buildPrefixRange, encodeText, fetchMessage, fetchMessages, pageSize } from './api.js';
 import { compareLines } from './difference.js';
-import { createCode, createElement, createNote, createPager, createPrefixField, createQuery, createSelect, createTable, showContent } from './dom.js';
+import { createAgeNote, createCode, createElement, createNote, createPager, createPrefixField, createQuery, createSelect, createTable, showContent } from './dom.js';
 import { decodeBytes, escapeText, formatDate, formatKey, formatLeaseID, formatNumber, formatSize } from './format.js';
 
 const contextLineCount = 3, maxLineCount = 2000;
 
 /**
  * @param {Base64} key
- * @param {bigint} revision 0 for the present
+ * @param {bigint} revision
  * @returns {Promise<string[]>} no line if the key is absent
  */
 async function fetchLines(key, revision) {
@@ -25,8 +25,10 @@ function createLineBlock(lines) {
 
 /** @param {Base64} key */
 async function loadValue(key) {
-  const lines = await fetchLines(key, 0n);
-  return lines.length > 0 ? createLineBlock(lines.map(line => ['', line])) : [createNote('The key is absent.')];
+  const { kvs: [stored] = [] } = await fetchMessage('kv/range', { key });
+  if (!stored) return [createAgeNote(), createNote('The key is absent.')];
+  const lease = stored.lease ? `lease ${formatLeaseID(stored.lease)}` : 'no lease';
+  return [createAgeNote(), createNote(`The value of revision ${stored.mod_revision}, with ${lease}`), ...createLineBlock(decodeBytes(stored.value).split('\n').map(line => ['', line]))];
 }
 
 /**
@@ -68,9 +70,11 @@ async function loadHistory(key, seconds) {
 /** @param {Base64} key */
 function createKeyDetail(key) {
   const value = createElement('div', {});
-  showContent(value, loadValue(key));
   const periods = createSelect({ 'The last hour': 3600, 'The last minute': 60, 'The last 10 minutes': 600, 'The last day': 86_400 });
-  return [createElement('h2', {}, createCode(formatKey(key))), value, createQuery('Changes of', periods, seconds => loadHistory(key, Number(seconds)))];
+  return [createElement('h2', {}, createCode(formatKey(key))), value, createQuery('Changes of', periods, seconds => {
+    showContent(value, loadValue(key));
+    return loadHistory(key, Number(seconds));
+  })];
 }
 
 /** @param {string} prefix */

@@ -1,6 +1,6 @@
 import { fetchMessage } from './api.js';
 import { chartMinutes, createChart } from './chart.js';
-import { createAlert, createElement, createNote, createTable, showContent } from './dom.js';
+import { createAgeNote, createAlert, createElement, createNote, createTable, showContent } from './dom.js';
 import { escapeText, formatDuration, formatNumber, formatSize } from './format.js';
 
 // Members report every 5 s under load.
@@ -68,7 +68,7 @@ async function loadOverview() {
   samples.push({ time, latencies, load: usage.total ?? {}, requests: status.requests, dollars: status.dollars_per_month });
   const quota = status.space ? `, using ${formatSize(status.space.used_bytes)} of its quota of ${formatSize(status.space.quota_bytes)}` : '';
   return [
-    createNote(`Cluster ${status.cluster_id}${quota}. The charts begin when this page is opened.`), ...listProblems(status).map(createAlert),
+    createAgeNote(), createNote(`Cluster ${status.cluster_id}${quota}. The charts begin when this page is opened.`), ...listProblems(status).map(createAlert),
     createCharts(), createElement('h2', {}, 'Members'), createMemberTable(status),
   ];
 }
