@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -18,10 +19,14 @@ import (
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
+// maxSendTimeInSlot is how long a caller that does not read keeps others waiting. Its call never takes a slot
+// again, because it holds memory for which a call in a slot may wait.
+const maxSendTimeInSlot = time.Second
+
 var errPageFull = errors.New("the page is full")
 
 // runArchiveCall runs an authorized call of the Archive.
-func (s *operatorService) runArchiveCall(ctx context.Context, isOperator bool, run func() error) error {
+func (s *operatorService) runArchiveCall(ctx context.Context, isOperator bool, run func(yieldSlot func()) error) error {
 	if s.archive == nil {
 		return errNoArchive
 	}
@@ -35,10 +40,11 @@ func (s *operatorService) runArchiveCall(ctx context.Context, isOperator bool, r
 // guardedSender is the only way out for the data of an Archive stream. A replay can be ahead of
 // this member's state, so each message waits for a barrier and a new check of the caller.
 type guardedSender struct {
-	server *Server
-	stream grpc.ServerStream
-	access keyAccess
-	mutex  sync.Mutex
+	server    *Server
+	stream    grpc.ServerStream
+	access    keyAccess
+	yieldSlot func()
+	mutex     sync.Mutex
 }
 
 // runArchiveStream authorizes the call of stream, and runs it.
@@ -54,9 +60,9 @@ func (s *operatorService) runArchiveStream(stream grpc.ServerStream, access keyA
 	if err != nil {
 		return err
 	}
-	return s.runArchiveCall(ctx, access.needsGrant, func() error {
+	return s.runArchiveCall(ctx, access.needsGrant, func(yieldSlot func()) error {
 		return runChunkedRead(ctx, chunkBytes, func() error {
-			return run(s.withScanTurns(ctx), &guardedSender{server: s.Server, stream: stream, access: access})
+			return run(s.withScanTurns(ctx), &guardedSender{server: s.Server, stream: stream, access: access, yieldSlot: yieldSlot})
 		})
 	})
 }
@@ -69,6 +75,7 @@ func (g *guardedSender) sendMessage(message proto.Message) error {
 		return err
 	}
 	g.server.admission.NewMeter(g.server.getCaller(ctx)).Pay(ctx, int64(proto.Size(message)))
+	defer time.AfterFunc(maxSendTimeInSlot, g.yieldSlot).Stop()
 	return g.stream.SendMsg(message)
 }
 
@@ -154,7 +161,7 @@ func (s *operatorService) FindRevision(ctx context.Context, request *adminpb.Rev
 		return nil, status.Errorf(codes.InvalidArgument, "tailrace: date must be positive, not %d", request.Date)
 	}
 	response := &adminpb.RevisionResponse{Header: s.newCurrentHeader()}
-	return response, s.runArchiveCall(ctx, s.checkOperator(s.state.Auth(), identity) == nil, func() (err error) {
+	return response, s.runArchiveCall(ctx, s.checkOperator(s.state.Auth(), identity) == nil, func(func()) (err error) {
 		response.Revision, err = s.archive.FindRevision(ctx, request.Date)
 		return err
 	})

@@ -30,20 +30,23 @@ func newCallSlots(slotCount, slotsPerClient int64) *callSlots {
 	return &callSlots{all: semaphore.NewWeighted(slotCount), slotsPerClient: slotsPerClient, clients: map[admission.Client]*clientSlots{}}
 }
 
-// runInSlot waits for a slot, in order of arrival.
-func (c *callSlots) runInSlot(ctx context.Context, client admission.Client, run func() error) error {
+// runInSlot waits for a slot, in order of arrival. Once run has called yieldSlot, it counts only toward its own client's limit.
+func (c *callSlots) runInSlot(ctx context.Context, client admission.Client, run func(yieldSlot func()) error) error {
 	slots, callCount := c.countCall(client, 1)
 	defer c.countCall(client, -1)
 	if callCount > maxCallsPerClient {
 		return errTooManyRequests
 	}
-	for _, needed := range []*semaphore.Weighted{slots, c.all} {
-		if err := needed.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer needed.Release(1)
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	return run()
+	defer slots.Release(1)
+	if err := c.all.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	yieldSlot := sync.OnceFunc(func() { c.all.Release(1) })
+	defer yieldSlot()
+	return run(yieldSlot)
 }
 
 func (c *callSlots) countCall(client admission.Client, change int) (own *semaphore.Weighted, callCount int) {

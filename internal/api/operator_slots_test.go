@@ -18,7 +18,7 @@ func TestOneClientCannotHoldAllCallSlots(t *testing.T) {
 		var runningCount atomic.Int64
 		for range maxCallsPerClient {
 			go func() {
-				_ = slots.runInSlot(ctx, greedy, func() error {
+				_ = slots.runInSlot(ctx, greedy, func(func()) error {
 					runningCount.Add(1)
 					<-ctx.Done()
 					return nil
@@ -28,7 +28,7 @@ func TestOneClientCannotHoldAllCallSlots(t *testing.T) {
 		synctest.Wait()
 		assert.Equal(t, int64(1), runningCount.Load())
 		assert.Equal(t, errTooManyRequests, slots.runInSlot(ctx, greedy, nil))
-		assert.NoError(t, slots.runInSlot(ctx, admission.Client{User: "other"}, func() error { return nil }))
+		assert.NoError(t, slots.runInSlot(ctx, admission.Client{User: "other"}, func(func()) error { return nil }))
 		cancel()
 		synctest.Wait()
 		assert.Empty(t, slots.clients)
