@@ -114,7 +114,7 @@ func (f *clientFlags) connectTo(ctx context.Context, endpoints []string) (client
 		config.Username, config.Password, _ = strings.Cut(f.user, ":")
 	}
 	if (config.Username == "") != (config.Password == "") {
-		return nil, fmt.Errorf("--%suser %q and --%[1]spassword must be set together", f.prefix, config.Username)
+		return nil, fmt.Errorf("--%suser %q and --%[1]spassword must be set together (there is no prompt: set %[3]s)", f.prefix, config.Username, commandline.FormatVariableName(f.prefix+"password"))
 	}
 	// clientv3 replaces gRPC's reason for a failed connection, such as an unknown CA, with the error of the context.
 	var lastTimeout atomic.Pointer[status.Status]

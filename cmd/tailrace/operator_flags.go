@@ -102,7 +102,7 @@ func explainCallError(err error) error {
 	case !isFromMember:
 		return err
 	case failure.GRPCStatus().Code() == codes.Unimplemented:
-		return errors.New("the member is of an older release: ask an upgraded one, or give --store to a command that has it")
+		return errors.New("the server is an etcd, or a member of an older release: ask an upgraded member, or give --store to a command that has it")
 	}
 	return errors.New(strings.Replace(err.Error(), failure.Error(), strings.TrimPrefix(failure.GRPCStatus().Message(), "tailrace: "), 1))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"strconv"
 	"strings"
@@ -102,7 +103,7 @@ func newRevertCommand() *cobra.Command {
 		if err != nil {
 			return explainCallError(err)
 		}
-		report.output = command.OutOrStdout()
+		report.output, report.isSingleKey = command.OutOrStdout(), !*isPrefix
 		return report.runPlan(ctx, plan)
 	}
 	return command
@@ -114,6 +115,7 @@ type revertReport struct {
 	format                   *outputFormat
 	showsValues              *bool
 	isConfirmed, allowsSplit bool
+	isSingleKey              bool
 }
 
 func (r revertReport) writeStep(step revert.Step) error {
@@ -125,6 +127,9 @@ func (r revertReport) runPlan(ctx context.Context, plan *revert.Plan) error {
 	summary, err := plan.Summarize(func(step revert.Step) error { return errors.Join(ctx.Err(), r.writeStep(step)) })
 	if err == nil {
 		err = r.format.write(r.output, summary, func(output io.Writer) error { return summary.WriteText(output, r.isConfirmed) })
+	}
+	if err == nil && r.isSingleKey && len(summary.Counts) == 0 {
+		slog.Warn("there is no change to this one key; to select all keys that start with it, add --prefix")
 	}
 	if err != nil || !r.isConfirmed {
 		return err

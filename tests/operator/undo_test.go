@@ -180,3 +180,10 @@ func TestUndoLeavesKeyThatWasCreatedAndDeletedAgain(t *testing.T) {
 	values, _ := f.readValues()
 	assert.Equal(t, map[string]string{formatRoute(3): "good"}, values)
 }
+
+func TestUndoWithoutPrefixFlagNamesIt(t *testing.T) {
+	f := startFixture(t, testcluster.Options{MemberCount: 1})
+	_, warnings, err := f.runCommand("deployer", "revert", "/app/routes/", "--undo", fmt.Sprint(f.putTable(f.root, 0, 3, "bad")))
+	require.NoError(t, err)
+	assert.Contains(t, warnings, "add --prefix")
+}

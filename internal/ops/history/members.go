@@ -59,7 +59,7 @@ func listFromMember(ctx context.Context, client *clientv3.Client, query Query, o
 	}
 	return adminpb.ReceiveStream(ctx, adminpb.NewOperatorClient(client.ActiveConnection()).ListChanges, request, func(response *adminpb.ChangesResponse) error {
 		if response.Notice.Log(); response.OmittedRevision != 0 {
-			slog.Warn("omitting the changes that the member no longer holds; with the operator role or --store, an explicit --since replays them",
+			slog.Warn("omitting the changes that the member no longer holds, or that precede an import or a restore; with the operator role or --store, an explicit --since replays them",
 				"through_revision", response.OmittedRevision)
 		}
 		for _, message := range response.Changes {

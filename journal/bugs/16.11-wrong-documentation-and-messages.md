@@ -1,0 +1,13 @@
+# 16.11 Wrong documentation and messages
+
+Status: partly fixed. Found by an independent model's check of 0.4. It followed the manual as a new user would.
+
+| Error | State |
+|---|---|
+| security.md: no password for `settings`, no TLS flags for `user add`, no user `alice`. benchmarking.md: the port of `dev`. | Corrected |
+| The chart's certificate fails for a port-forward and for `--cluster`; the image's directory is read-only | deploy.md gives the names and `--work-dir` |
+| An etcd is called "an older release"; `history` after an import blames the member | The messages name both causes |
+| `revert --undo` without `--prefix` gives no hint | Fixed: `TestUndoWithoutPrefixFlagNamesIt` |
+| An invalid file is reported as `no Google credentials` | Fixed: `TestInvalidCredentialsFileIsNamed` |
+| Pages contradict each other on wipes, shedding, outages, log stores, logins, the cache, large writes and pins | Open; no test can show it |
+| Differences from etcd 3.7.4: the errors of an anonymous empty Txn and UserGet, and of a password above 72 bytes; the order of RoleGet's permissions with equal keys | Open |
