@@ -16,3 +16,5 @@ Five members on 20 Mbit/s were offered 5 MB/s for 15 s, whose first copies and t
 | 300 stock clients, 200 KB | 1 | 0.7 | About 5 | None lost |
 
 Before the last change, and with 200 KB, `MaxAttempts` of 1 committed as much as stock clients and closed no channel. `DisableHedging` and a longer `AttemptTimeout` changed nothing.
+
+**Test.** The expected failure `TestFleetDoesNotDoubleAnOverloadByRepetitions` in `client` shows the cause: in one run, 20 clients repeated their 20 refused writes 33 times in 5 s. It models no link.
