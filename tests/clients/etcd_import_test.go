@@ -117,7 +117,8 @@ func TestImportReportsV2Keys(t *testing.T) {
 	}
 	require.NotContains(t, runImport(), "v2 API")
 	request := testassert.RequireOK(http.NewRequestWithContext(t.Context(), http.MethodPut, endpoint+"/v2/keys/network/subnet?value=v", nil))(t)
-	response := testassert.RequireOK(http.DefaultClient.Do(request))(t)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusCreated, response.StatusCode)
 	require.Contains(t, runImport(), "omitting the keys of etcd's v2 API")
