@@ -3,7 +3,7 @@
 ## Problem
 
 A renewer expired a lease at its TTL unless a queue told it otherwise. Each release added such calls to some queues, and the next check found another:
-2,327 of 4,000 leases expired behind the gate for handshakes, and 765 of 3,900 behind the memory for streams. The calls were also too broad: one flooding stream kept another client's abandoned lease of 5 s for over a minute.
+2,327 of 4,000 leases expired behind the gate for handshakes, and 765 of 3,900 behind the memory for streams. One flooding stream also kept another client's abandoned lease of 5 s for over a minute.
 
 ## Options
 
@@ -26,9 +26,9 @@ Only the last was built.
 - **The processors need a heartbeat.** The probe that admission already had reports every 20 ms. Without a report, or after two that add up to 0.8 s, no lease expires at its TTL.
 - **Input that a connection's reader does not get through** in two sweeps is a delay of that connection, whatever stops the reader. So is a connection that has no stream left.
 
-A delay concerns the leases that the span has carried, and those whose last request is older than the span, because their client may have come back on it. That one rule protects every client in a storm of reconnections, and confines a flood on an open stream to its sender.
+A delay concerns the leases that the span has carried, and those whose last request is older than the span, because their client may have come back on it. That one rule protects every client in a storm of reconnections, and keeps a flood on an open stream from the leases of other streams.
 
-An independent check (a model) showed two errors of that rule alone, so it has two additions. A delayed stream also concerns each lease that has an open connection but no open stream.
+An independent check (a model) showed two errors of that rule alone, so it has two additions. A delayed stream also concerns each lease that no stream has renewed, or whose stream has ended on a connection that is still open.
 A login concerns other connections only once it has ended without a rejection, and until then the expiry waits for it.
 
 A delay counts until 2 s after its end, because its client then has a connection. A refusal counts until the lease's next request, because its client may be in a backoff.
@@ -41,7 +41,7 @@ One run each, with the member's cores shared with other work.
 |---|---|---|
 | `limits/handshake-queue-loses-leases` | 2,327 lost | 0 |
 | `limits/watch-streams-displace-renewals` | 765 lost | 0 |
-| `remaining/renewal-flood-delays-expiry` | over 62 s | 9 s |
+| `remaining/renewal-flood-delays-expiry` | over 62 s | 9 s with the first rule alone, which lost leases. The kept rules give its lease the failover period again. |
 
 ## Cost and limits
 

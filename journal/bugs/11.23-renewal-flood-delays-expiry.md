@@ -1,11 +1,12 @@
-# 11.23 One flooding stream delayed the expiries of other clients
+# 11.23 One flooding stream delays the expiries of other clients
 
-Status: fixed, except for a lease that has no open stream while its connection stays open. Found by an independent model's check of release 0.4.
+Status: open; an attempt was undone. Found by an independent model's check of release 0.4.
 
-**How it showed.** Beside a stream with 30,000 leases on a slow store, an abandoned lease of 5 s from another connection lasted over 62 s (`remaining/renewal-flood-delays-expiry`).
+**How it shows.** Beside a stream with 30,000 leases on a slow store, an abandoned lease of 5 s from another connection lasts over 62 s on a new member (`remaining/renewal-flood-delays-expiry`).
 
-**Cause.** Unread requests on any stream gave the failover period to every lease that no stream had renewed yet.
+**Cause.** Unread requests may name any lease that has no stream of its own, so each such lease gets the failover period. A lease that another client renews on its own stream is not affected, unless that stream ends while its connection stays open.
 
-**Fix.** They [concern only](../renewal-path.md) the leases of that stream, those last renewed before it opened, and those [with an open connection but no open stream](24.1-unread-renewal-loses-lease.md). The lease then lasted 9 s, on a store of 600-1,200 ms.
+**Failed attempts.** Confining the unread requests to the leases of their own connection made the case take 9 s, but [lost renewed leases](24.1-unread-renewal-loses-lease.md). Sparing only the leases whose granting connection had closed passed the case too, but would still lose a lease that its client has passed on. An early expiry is worse than a late one, so both were undone.
+The member has to read the requests to tell the two apart; that file has the options.
 
-**Tests.** `TestUnreadStreamMayHoldTheRenewalOfALeaseWithoutAStream` in `internal/replica/lease`, and `TestScopeAndDurationOfObstructions` in `internal/base/renewalpath`. `TestUnreadStreamConcernsOnlyTheLeasesThatItNames` there is the expected failure for the rest.
+**Test.** `TestDelayedStreamSparesAnAbandonedLeaseThatHadNoStream` in `internal/base/renewalpath` is expected to fail.

@@ -9,6 +9,6 @@ Status: fixed. Found by an independent model's check of [the way of a renewal](.
 **Fix.** A member with a delayed keep-alive stream says so four times a second: to its peers, and through the log if it does not hear all members. They treat it as a delay of their own streams. Members of 0.4 ignore both messages.
 A failover period for every lease without a renewal was rejected, because keys that only have a TTL would always expire 20 s late.
 
-**Cost.** During such a backlog, leases without an open stream get the failover period on all members, while their connection is open.
+**Cost.** During such a backlog, leases without an open stream get the failover period on all members, so [11.23](11.23-renewal-flood-delays-expiry.md) is no longer confined to one.
 
 **Tests.** `TestDelayedStreamConcernsTheLeasesThatAPeerHasGranted` in `internal/api`, and `TestLoggedDelayOfAStreamConcernsTheLeasesOfOtherMembers` in `internal/replica/lease`.

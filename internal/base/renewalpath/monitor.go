@@ -56,7 +56,7 @@ type Monitor struct {
 	getTime func() time.Duration
 
 	mutex sync.Mutex
-	// member applies to all leases, and ofStreams to those with an open connection but no open stream.
+	// member applies to all leases, and ofStreams to those without an open stream, as KindKeepAlive describes.
 	member, ofStreams obstruction
 	// streamDelayedAt is ofStreams.delayedAt without the delays of other members.
 	streamDelayedAt time.Duration

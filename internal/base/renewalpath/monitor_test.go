@@ -96,12 +96,20 @@ func TestRefusalEndsWithTheNextRequest(t *testing.T) {
 	require.True(t, f.IsClear(f.stream, f.now))
 }
 
-// The member sees the same in both cases, so each rule fails one of them.
-func TestUnreadStreamConcernsOnlyTheLeasesThatItNames(t *testing.T) {
+func TestDelayedStreamSparesTheLeaseOfAClientThatHasExited(t *testing.T) {
+	f := newFixture()
+	f.stream.Hold()
+	f.endAfter(f.otherStream, maxHoldTime, Abandoned)
+	require.False(t, f.IsClear(f.otherStream, f.requestedAt))
+	f.otherConnection.MarkClosed()
+	require.True(t, f.IsClear(f.otherStream, f.requestedAt))
+}
+
+// The member cannot tell this lease from one that an unread request names.
+func TestDelayedStreamSparesAnAbandonedLeaseThatHadNoStream(t *testing.T) {
 	f := newFixture()
 	f.stream.Hold()
 	f.advanceTime(maxHoldTime)
-	assert.True(knownbug.ExpectFailure(t, "11.23"), f.IsClear(f.otherConnection, f.requestedAt), "a connected client has abandoned its new lease")
 	f.otherConnection.MarkClosed()
-	assert.False(knownbug.ExpectFailure(t, "24.1"), f.IsClear(f.otherConnection, f.requestedAt), "the client has passed its lease to the stream's, and exited")
+	assert.True(knownbug.ExpectFailure(t, "11.23"), f.IsClear(f.otherConnection, f.requestedAt))
 }

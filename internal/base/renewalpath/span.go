@@ -10,7 +10,7 @@ import (
 // Kind says which leases the delay or the refusal of a Span concerns.
 //
 // It concerns those that the span has carried, and those whose last request precedes it, because their
-// client may have come back on it. Any other client has a way of its own, so a flood delays only its sender's expiries.
+// client may have come back on it. A client with a stream of its own is not affected by a flood on another.
 type Kind uint8
 
 const (
@@ -19,7 +19,7 @@ const (
 	// concerns the leases of other connections only at its end, and not if it was Rejected.
 	KindLogin
 	// KindKeepAlive also concerns the leases without an open stream, which its unread requests may name: those
-	// of its own connection and, for a delay, of any that is open. The client of a closed one has probably exited.
+	// of its own connection and, for a delay, all but those whose stream and connection have both closed.
 	KindKeepAlive
 )
 
@@ -182,7 +182,9 @@ func (s *Span) affectsLease(now, requestedAt time.Duration) bool {
 	if isOpenStream := s.kind == KindKeepAlive && !s.hasEnded; isOpenStream {
 		return false
 	}
-	return connection.ofCalls.affectsLease(now, requestedAt) || !connection.hasEnded && s.monitor.ofStreams.affectsLease(now, requestedAt)
+	// A lease that was only granted may have been passed on to another client.
+	hasClientExited := s.kind == KindKeepAlive && connection.hasEnded
+	return connection.ofCalls.affectsLease(now, requestedAt) || !hasClientExited && s.monitor.ofStreams.affectsLease(now, requestedAt)
 }
 
 // ContextKey is the key of a call's Span in its context.

@@ -177,7 +177,7 @@ func TestUnreadStreamMayHoldTheRenewalOfALeaseWithoutAStream(t *testing.T) {
 		"unknown connection": {func(*member, *renewalpath.Span, *renewalpath.Span) {}, DefaultFailoverPeriod},
 		"same connection":    {func(m *member, unread, _ *renewalpath.Span) { m.ObserveGrant(1, unread) }, DefaultFailoverPeriod},
 		"other connection":   {func(m *member, _, other *renewalpath.Span) { m.ObserveGrant(1, other) }, DefaultFailoverPeriod},
-		"closed connection":  {func(m *member, _, other *renewalpath.Span) { m.ObserveGrant(1, other); other.MarkClosed() }, 0},
+		"closed connection":  {func(m *member, _, other *renewalpath.Span) { m.ObserveGrant(1, other); other.MarkClosed() }, DefaultFailoverPeriod},
 		"one renewal": {func(m *member, unread, _ *renewalpath.Span) {
 			stream := unread.StartCall(renewalpath.KindKeepAlive)
 			m.answerRenewal(stream)
