@@ -29,8 +29,10 @@ const (
 	// discards, so that watchers which keep up are not canceled.
 	compactionInterval = time.Second
 	minReclaimInterval = 2 * time.Second
-	idleEntryInterval  = 2 * time.Second
-	emptyEntryTimeout  = 7 * time.Second
+	// repeatedReclaimDelay exceeds the age from which a blob file may be rewritten.
+	repeatedReclaimDelay = 11 * time.Second
+	idleEntryInterval    = 2 * time.Second
+	emptyEntryTimeout    = 7 * time.Second
 )
 
 // startDiskAlarm takes this member's part in the cluster's response to full
@@ -174,10 +176,13 @@ func (m *member) runReclaims(ctx context.Context, g *generation) {
 	machine := g.State()
 	store, reclaimedRevision := machine.Store(), int64(-1)
 	var peakChunkCount int64
+	// repeatAt is zero unless a second pass is due, for the blob files that were too young for the first.
+	var repeatAt time.Time
 	for delay := minReclaimInterval; sleep(ctx, delay); {
 		revision, chunkCount := store.GetCollectedRevision(), machine.CountResponseChunks()
 		peakChunkCount = max(peakChunkCount, chunkCount)
-		if !m.disk.isShort.Load() || store.IsPartial() || revision <= reclaimedRevision && chunkCount == peakChunkCount {
+		isReclaimed := revision <= reclaimedRevision && chunkCount == peakChunkCount
+		if !m.disk.isShort.Load() || store.IsPartial() || isReclaimed && (repeatAt.IsZero() || time.Now().Before(repeatAt)) {
 			delay = diskSampleInterval
 			continue
 		}
@@ -185,7 +190,9 @@ func (m *member) runReclaims(ctx context.Context, g *generation) {
 		commitErr := g.commitEmptyEntry(ctx)
 		startedAt := time.Now()
 		if err := store.ReclaimSpace(ctx); err == nil && commitErr == nil {
-			reclaimedRevision, peakChunkCount = revision, chunkCount
+			if reclaimedRevision, peakChunkCount, repeatAt = revision, chunkCount, (time.Time{}); !isReclaimed {
+				repeatAt = time.Now().Add(repeatedReclaimDelay)
+			}
 		} else if err != nil && ctx.Err() == nil {
 			m.logger.Warn("cannot reclaim disk space", "error", err)
 		}

@@ -25,6 +25,9 @@ func (r *Replica) applyDelivery(ctx context.Context, delivery log.Delivery) erro
 	}
 	// The log bounds a delivery by its compressed size, which says little about its memory.
 	for entries := delivery.Entries; len(entries) > 0; {
+		if err := r.recovery.WaitForSpace(ctx, r.isReady.Load()); err != nil {
+			return err
+		}
 		converted, err := r.convertNextEntries(entries)
 		if err != nil {
 			return err

@@ -18,6 +18,8 @@ const (
 type stallMeter struct {
 	limit, total, observedAt time.Duration
 	isStalled, hasCaughtUp   bool
+	// isRequired is set once apply waits for the whole download.
+	isRequired bool
 	// prefetchBytes is what the prefetches may still take.
 	prefetchBytes int64
 }
@@ -34,10 +36,18 @@ func (m *stallMeter) observeWriter(now time.Duration, isStalled bool) {
 }
 
 func (m *stallMeter) needsFullSpeed() bool {
-	return !m.hasCaughtUp && m.total >= m.limit || m.dropsPrefetches()
+	return m.isRequired || !m.hasCaughtUp && m.total >= m.limit || m.dropsPrefetches()
 }
 
 func (m *stallMeter) dropsPrefetches() bool { return !m.hasCaughtUp && m.prefetchBytes < 0 }
+
+// RequireFullSpeed is for a caller that waits for the end of the download.
+func (d *Download) RequireFullSpeed() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.stall.isRequired = true
+	d.wakeup.Notify()
+}
 
 // MarkCaughtUp ends a download at full speed, because the member now shares its link with clients.
 func (d *Download) MarkCaughtUp() {

@@ -177,6 +177,11 @@ func (m *Manager) RecordEntries(entries []logformat.Entry) error {
 	return m.auditor.RecordEntries(entries)
 }
 
+// WaitForSpace calls restore.Database.WaitForSpace.
+func (m *Manager) WaitForSpace(ctx context.Context, hasCaughtUp bool) error {
+	return m.database.WaitForSpace(ctx, hasCaughtUp)
+}
+
 // ListWitnesses implements log.Config.ListWitnesses.
 func (m *Manager) ListWitnesses(ctx context.Context) ([]integrity.Witness, error) {
 	return m.witnesses.ListWitnesses(ctx)

@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -181,5 +183,63 @@ func TestDeniedRequestsFetchNothing(t *testing.T) {
 		require.Equal(f.t, initialCount, countRanges())
 		machine.PrefetchRange(auth.Identity{User: auth.RootName}, request)
 		require.Greater(f.t, countRanges(), initialCount)
+	})
+}
+
+func TestReplayOfLargeEntriesEndsOnSlowLink(t *testing.T) {
+	const entryBytes, entryCount, linkRate = 1 << 20, 60, 1e6
+	t.Parallel()
+	runSimulation(t, 1, 0, func(f *fixture) {
+		f.checkpointInterval, f.logRetention = time.Hour, time.Hour
+		whole := f.addMember()
+		f.writeUntil(whole, "the member serves", func() bool { return whole.replica != nil })
+		for index := range entryCount {
+			value := make([]byte, entryBytes)
+			_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
+			f.requireProposal(whole, command.Command{Put: &pb.PutRequest{Key: []byte("key"), Value: value}})
+		}
+		whole.stop()
+		wiped := f.addMember()
+		wiped.client.Link.SetRate(linkRate)
+		for deadline := f.Now() + 10*time.Minute; wiped.replica == nil; f.sleepFor(100 * time.Millisecond) {
+			require.Less(t, f.Now(), deadline)
+		}
+		receivedBytes := wiped.client.Link.CountReceivedBytes()
+		t.Logf("the link carried %d MiB", receivedBytes>>20)
+		assert.Less(knownbug.ExpectFailure(t, "22.4"), receivedBytes, int64(entryBytes*entryCount*5/4))
+	})
+}
+
+func TestReplayThatNeedsMostValuesDownloadsThemOnce(t *testing.T) {
+	const keyCount, keysPerTxn = 2000, 100
+	t.Parallel()
+	runSimulation(t, 1, 0, func(f *fixture) {
+		f.chunkSize = 128 << 10
+		whole := f.addMember()
+		f.writeUntil(whole, "the member serves", func() bool { return whole.replica != nil })
+		proposeForAllKeys := func(addKey func(request *pb.TxnRequest, key []byte, index int)) {
+			for first := 0; first < keyCount; first += keysPerTxn {
+				request := &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: newPut("failed").Put}}}}
+				for index := first; index < first+keysPerTxn; index++ {
+					addKey(request, fmt.Appendf(nil, "value/%04d", index), index)
+				}
+				f.requireProposal(whole, command.Command{Txn: request})
+			}
+		}
+		proposeForAllKeys(func(request *pb.TxnRequest, key []byte, index int) {
+			request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: newLargeValue(index)}}})
+		})
+		f.writeUntilTruncated(whole)
+		whole.stop()
+		f.checkpointInterval, f.logRetention = time.Hour, time.Hour
+		f.startMember(whole)
+		f.writeUntil(whole, "the member serves", func() bool { return whole.replica != nil })
+		proposeForAllKeys(func(request *pb.TxnRequest, key []byte, _ int) {
+			request.Compare = append(request.Compare, &pb.Compare{Key: key, Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL, TargetUnion: &pb.Compare_Value{}})
+		})
+		wiped := f.addMember()
+		wiped.client.Link.SetRate(2e6)
+		f.writeUntil(whole, "the download ends", func() bool { return wiped.replica != nil && !wiped.replica.State().Store().IsPartial() })
+		require.Less(t, wiped.client.Link.CountReceivedBytes(), int64(keyCount*largeValueBytes*3/2))
 	})
 }

@@ -35,6 +35,9 @@ type Database struct {
 	// truncatedPosition is that of the state if it is behind the truncation, or 0.
 	truncatedPosition uint64
 	storageFailed     scheduler.Signal
+	// reclaimedSpareBytes is the result of the last reclaimSpace, if hasReclaimed is set. Only apply uses them.
+	reclaimedSpareBytes int64
+	hasReclaimed        bool
 }
 
 // Origin describes how Open obtained the state.

@@ -73,6 +73,8 @@ func (o Options) checkMarker() error {
 func (s *Store) getTargetGarbageRatio() float64 {
 	if s.IsPartial() {
 		return 1
+	} else if s.isReclaiming() {
+		return reclaimGarbageRatio
 	}
 	return 0.25
 }

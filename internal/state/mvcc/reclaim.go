@@ -1,6 +1,20 @@
 package mvcc
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// For reclaimDuration after ReclaimSpace, which exceeds limits.minRewriteAge, blob files are rewritten down to reclaimGarbageRatio.
+const (
+	reclaimDuration     = 30 * time.Second
+	reclaimGarbageRatio = 0.05
+)
+
+func (s *Store) isReclaiming() bool {
+	startTime := s.reclaimStartTime.Load()
+	return startTime != nil && time.Since(*startTime) < reclaimDuration //nolint:forbidigo // The simulation does not reclaim.
+}
 
 // ReclaimSpace compacts all tables, so that the rows which the collector has
 // removed so far free their disk space even if no more writes come. Values are
@@ -11,6 +25,7 @@ func (s *Store) ReclaimSpace(ctx context.Context) error {
 		return err
 	}
 	defer current.release()
+	s.reclaimStartTime.Store(new(time.Now())) //nolint:forbidigo // The simulation does not call it.
 	if err := s.flushMemtables(); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,6 +48,8 @@ type Store struct {
 
 	// needsBlobMerge is the last result of checkBlobFileCount.
 	needsBlobMerge atomic.Bool
+	// reclaimStartTime is that of the last ReclaimSpace, or nil.
+	reclaimStartTime atomic.Pointer[time.Time]
 
 	// collectorCursor is a key below which the event log is empty.
 	collectorCursor   []byte
