@@ -38,3 +38,18 @@ No prefetch is complete: a transaction that takes the head of a queue needs a va
 So the download adds up the time in which apply waits while the link has room. After 1 s, and another for each 8 GB, it downloads everything at full speed until the member has caught up.
 It does the same, and drops its prefetches, once those have taken a sixth of the data. Without that rule, 40,000 puts with `prev_kv` made a link of 2 MB/s carry 152 MB for a plain download of 108.
 Starting so at once was not built: the replay of the reference load needs few values, and would share its link with 12 GB.
+
+## Times to serve
+
+Seconds from the start of a wiped member to its first read, as serving during the download / plain download. One run each, on four busy cores, with a store latency of 20-80 ms.
+
+| Data | 2 MB/s | 20 MB/s | Unlimited |
+|---|---|---|---|
+| Keys of 3,000 bytes, 256 MiB | 135.0 / 136.4 | 16.5 / 17.0 | 6.0 / 5.3 |
+| Stored responses of 500 KB, 95 MiB | 31.3 / 51.8 | 4.7 / 6.6 | 1.9 / 2.1 |
+| 60,000 leases, 98 MiB | 10.9 / 57.5 | 5.3 / 10.5 | 4.7 / 5.9 |
+| 60 small files, 77 MiB | 2.8 / 43.2 | 3.3 / 6.6 | 3.5 / 3.7 |
+| Replay of 40,000 puts with `prev_kv`, 127 MiB | 77.6 / 58.7 | 11.2 / 9.9 | 7.2 / 4.8 |
+| Replay of 900 pops from a queue, 96 MiB | 30.9 / 52.1 | 7.3 / 6.6 | 3.4 / 2.1 |
+
+The rule of the sixth came from the fifth row, and the table was not measured again after it. A log of large entries still misses the aim on a slow link ([22.4](bugs/22.4-replay-repeats-large-entries.md)).
