@@ -4,14 +4,22 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // cleanupAttemptTimeout ends an attempt whose member is silent.
 const cleanupAttemptTimeout = 5 * time.Second
 
-// cleanups maps a candidate's key to its *cleanup. It is shared by the process, because a caller may follow
+// cleanups maps a cleanupKey to its *cleanup. It is shared by the process, because a caller may follow
 // a failed call with a new Mutex for the same session and name, whose key the cleanup would otherwise delete.
 var cleanups sync.Map
+
+// cleanupKey includes the client, because the same key of another one may be in another namespace.
+type cleanupKey struct {
+	client *clientv3.Client
+	key    string
+}
 
 // cleanup removes the key of a failed acquisition or release. Its member cannot, if the response was lost or the member has died.
 type cleanup struct {
@@ -24,7 +32,7 @@ type cleanup struct {
 // startCleanup hands the key of c to a goroutine.
 func (c *candidate) startCleanup() *cleanup {
 	ctx, cancel := context.WithCancel(c.session.Client().Ctx())
-	started, key := &cleanup{cancel: cancel, done: make(chan struct{}), candidate: *c}, c.key
+	started, key := &cleanup{cancel: cancel, done: make(chan struct{}), candidate: *c}, cleanupKey{c.session.Client(), c.key}
 	cleanups.Store(key, started)
 	c.forgetKey()
 	go func() {
@@ -58,7 +66,7 @@ func (c *cleanup) tryRelease(ctx context.Context) (isFinal bool) {
 
 // adoptCleanup stops the cleanup of the key of c, if one runs, and leaves the rest of its work to c.release.
 func (c *candidate) adoptCleanup() {
-	value, isRunning := cleanups.LoadAndDelete(c.formatKey())
+	value, isRunning := cleanups.LoadAndDelete(cleanupKey{c.session.Client(), c.formatKey()})
 	if !isRunning {
 		return
 	}
