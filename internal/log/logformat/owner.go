@@ -3,6 +3,7 @@ package logformat
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 )
 
 // IsForeign reports whether object, or its first MaxEntryHeaderBytes, has the header of an entry
@@ -16,4 +17,9 @@ func IsForeign(object []byte, clusterID uint64) bool {
 	}
 	storedClusterID, length := binary.Uvarint(object[entryPrefixBytes:])
 	return length > 0 && storedClusterID != clusterID
+}
+
+// HasValidChecksum reports whether object, an entry or seal of any cluster, matches its trailer.
+func HasValidChecksum(object []byte) bool {
+	return len(object) >= entryPrefixBytes+crc32.Size && crc32.Checksum(object[:len(object)-crc32.Size], castagnoliTable) == ReadChecksum(object)
 }

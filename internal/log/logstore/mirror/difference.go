@@ -12,6 +12,7 @@ import (
 
 // A late PUT of an earlier user of the tail's prefix leaves an object that is no copy of the head's. The tail decides, so
 // the head must never become the survivor of such a chain. Whoever finds the difference therefore names the tail first.
+// A tombstone or a damaged object decides nothing, and is no reason to give up the head's copy.
 
 // ErrCopiesDiffer accompanies objectstore.ErrExists if the head has accepted a claim, and the tail holds other bytes.
 var ErrCopiesDiffer = errors.New("the log stores hold different objects")
@@ -30,7 +31,7 @@ func (c *chain) createCopy(ctx context.Context, key string, body []byte) error {
 		return fmt.Errorf("%s was deleted from log store %s during its copy", key, c.Tail.URL)
 	case err != nil:
 		return err
-	case bytes.Equal(stored, body) || len(stored) == 0 || len(body) == 0: // The collector writes its tombstones in turn.
+	case bytes.Equal(stored, body) || len(body) == 0 || !logformat.HasValidChecksum(stored):
 		return createErr
 	}
 	return c.failOverToTail(ctx, key)
@@ -39,11 +40,9 @@ func (c *chain) createCopy(ctx context.Context, key string, body []byte) error {
 // mayBeStray reports whether the tail's body is another cluster's, or disagrees with probe, which is nil while it is pending.
 // Only that shows a late PUT of this cluster from before a move away and back.
 func (c *chain) mayBeStray(body []byte, probe *headProbe) bool {
-	if logformat.IsForeign(body, c.store.config.Identity.ClusterID) {
-		return true
-	}
-	return probe != nil && len(body) > 0 && c.store.config.Role != RoleReader &&
+	isDifferent := probe != nil && c.store.config.Role != RoleReader &&
 		(errors.Is(probe.err, objectstore.ErrNotFound) || probe.err == nil && !bytes.HasPrefix(body, probe.header))
+	return (isDifferent || logformat.IsForeign(body, c.store.config.Identity.ClusterID)) && logformat.HasValidChecksum(body)
 }
 
 // confirmStray follows a read that has returned body. It returns nil once the head has that too, or else repeats read in the survivor.

@@ -142,6 +142,21 @@ func (p *process) readAfterRegister(ctx context.Context, key string) ([]byte, er
 	return p.Get(ctx, key)
 }
 
+func TestDamagedObjectInTailIsNoStray(t *testing.T) {
+	entry := logformat.EncodeEntry(logformat.Entry{Position: 1}, testClusterID)
+	for index := range entry {
+		runFixture(t, func(f *fixture) {
+			p, damaged := f.startProcess(RoleWriter), slices.Clone(entry)
+			damaged[index] ^= 1
+			f.buckets[tailURL].Set(firstKey, damaged)
+			require.ErrorIs(t, p.Create(f.ctx, firstKey, entry), objectstore.ErrExists)
+			_, err := p.Get(f.ctx, firstKey)
+			require.NoError(t, err)
+			assert.Empty(t, f.main.ListKeys(registerPrefix), "damage at offset %d", index)
+		})
+	}
+}
+
 func TestStrayInTailLosesToSurvivingHead(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		p, key := f.startMembers(1)[0], logformat.FormatKey(2)
