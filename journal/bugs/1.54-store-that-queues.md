@@ -9,4 +9,6 @@ The request budget is now divided by `1 + (latency - 150 ms) / 40 ms`, where the
 With 50 requests a second for three members, or 100 for seven, the first second still queued 8 s of requests. The tail check then expired, and the cycle repeated, which an independent model's check of 0.4 confirmed on real processes.
 Slowing the repeated GETs too made a store with a steady 2.5 s fail its calls. An [adaptive limit on the GETs in flight](../store-request-limit.md) now ends the cycle. Calls still fail once, until the queue of the first seconds has drained.
 
+**Remainder.** Azurite on too few cores accepts no new connection while two members keep it busy, so a third does not start. `TestFaultsOnRealStores/azurite` failed so on four cores beside three other stores, twice with the limit and once without.
+
 **Tests.** `TestWritesCommitOnAStoreOfVerySmallCapacity` in `internal/log`, and `readlimit_test.go` in `log/logstore`. Case `remaining/store-that-queues`.

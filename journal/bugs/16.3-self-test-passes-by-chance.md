@@ -12,7 +12,7 @@ Status: fixed. Found by an independent model's check of 0.4, which left no case.
 | A read after a PUT | 1 read of each of 2 objects | 9 reads of each |
 | The bytes that a read returns | Not compared | Compared |
 | A read at an offset, which downloads need | Not sent | Sent and compared |
-| Rounds before a store takes a cluster | 1 | 1, and then 23 small ones at once: a flaw in one of 10 PUTs passes under 1% of the tests |
+| Rounds before a store takes a cluster | 1 | 1, and then 23 small ones, three at a time: a flaw in one of 10 PUTs passes under 1% of the tests |
 
 Only the first round has concurrent PUTs of one key; `check-store` has many. With races in all 24, SeaweedFS took 30 s and kept 30-39 test objects, because it delays each loser by 2 s and the PUTs that timed out arrived after the deletion.
 Full rounds, eight at a time, also made the preview of `move` wait for many timeouts in the fault tests.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -72,4 +73,17 @@ func TestCreationRefusesAStoreThatSeldomOverwrites(t *testing.T) {
 	objects, err := store.List(t.Context(), "", 0)
 	assert.NoError(t, err)
 	assert.Empty(t, objects)
+}
+
+func TestRepeatedRoundsAddNoConcurrency(t *testing.T) {
+	const fullRoundCreateCount = 12
+	store := teststore.Start(t, teststore.Devstore).Open(t, devcluster.StoreURL)
+	var createCount atomic.Int64
+	slow := createOverride{store, func(ctx context.Context, key string, body []byte) error {
+		defer createCount.Add(-1)
+		assert.LessOrEqual(t, createCount.Add(1), int64(fullRoundCreateCount))
+		time.Sleep(20 * time.Millisecond) // It only makes an excess likelier.
+		return store.Create(ctx, key, body)
+	}}
+	assert.NoError(t, selftest.RunRepeatedly(t.Context(), slow))
 }

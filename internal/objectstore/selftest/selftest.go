@@ -19,7 +19,9 @@ import (
 
 const (
 	// A flaw that shows in one of 10 PUTs passes RunRepeatedly in under 1% of the tests.
-	repeatedRoundCount      = 23
+	repeatedRoundCount = 23
+	// concurrentRoundCount keeps the requests in flight below those of a fullRound, because the store may queue them.
+	concurrentRoundCount    = 3
 	objectBytes, rangeBytes = 256, 32
 	// keyWriteInterval outlasts R2's limit of one write a second for each key, which precedes its check of the condition.
 	keyWriteInterval = 1200 * time.Millisecond
@@ -104,11 +106,16 @@ func RunRepeatedly(ctx context.Context, store objectstore.Store) error {
 	if err := Run(ctx, store); err != nil {
 		return err
 	}
-	var group errgroup.Group
+	group, groupContext := errgroup.WithContext(ctx)
+	slots := make(chan struct{}, concurrentRoundCount)
 	for range repeatedRoundCount {
-		group.Go(func() error { return repeatedRound.run(ctx, store, func(error) {}) })
+		if slots <- struct{}{}; groupContext.Err() != nil {
+			break
+		}
+		// A round frees its slot before its deletion, which waits for a second on GCS.
+		group.Go(func() error { return repeatedRound.run(ctx, store, func(error) { <-slots }) })
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 // RunOnBackend is RunRepeatedly, except that it names an unsupported type of bucket instead of the request that such a bucket rejects.
