@@ -138,7 +138,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.ListenPeerURL, "listen-peer-urls", c.ListenPeerURL, "`URL` on which to accept other members; port 0 selects a free port (default: the address that reaches the store, and port 2380 if that is free and not on loopback)")
 	flags.StringVar(&c.AdvertisePeerURL, "advertise-peer-urls", c.AdvertisePeerURL, "`URL` at which other members reach this one (default: --listen-peer-urls)")
 	flags.Int64Var(&c.MemoryMiB, "memory-mib", c.MemoryMiB, "memory budget in `MiB` (default: the cgroup's limit, but at most three quarters of the machine)")
-	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB` (default: up to half of --memory-mib, and at most 4096)")
+	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB` (default: up to half of --memory-mib, and at most 7168)")
 	flags.IntVar(&c.PutBudget, "put-budget", c.PutBudget, "PUT `requests` per second for the whole cluster; fewer cost less and add latency")
 	flags.DurationVar(&c.CheckpointInterval, "checkpoint-interval", c.CheckpointInterval, "longest time between checkpoints while the log grows")
 	flags.Int64Var(&c.CheckpointUploadRate, "checkpoint-upload-rate", c.CheckpointUploadRate, "most `bytes` per second for uploading a checkpoint, and as many for reading it back")

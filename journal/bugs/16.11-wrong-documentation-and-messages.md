@@ -9,5 +9,6 @@ Status: partly fixed. Found by an independent model's check of 0.4. It followed 
 | An etcd is called "an older release"; `history` after an import blames the member | The messages name both causes |
 | `revert --undo` without `--prefix` gives no hint | Fixed: `TestUndoWithoutPrefixFlagNamesIt` |
 | An invalid file is reported as `no Google credentials` | Fixed: `TestInvalidCredentialsFileIsNamed` |
-| Pages contradict each other on wipes, shedding, outages, log stores, logins, the cache, large writes and pins | Open; no test can show it |
-| Differences from etcd 3.7.4: the errors of an anonymous empty Txn and UserGet, and of a password above 72 bytes; the order of RoleGet's permissions with equal keys | Open |
+| Pages contradict each other on wipes, shedding, outages, log stores, the cache, large writes and pins | They now state what the product does |
+| leases-and-locks.md says that logins after a restart do not count toward a TTL, and security.md that they can outwait one | Open; not measured |
+| Differences from etcd 3.7.4: the errors of an anonymous empty Txn and UserGet, and of a password above 72 bytes; the order of RoleGet's permissions with equal keys | Open. The expected failure `TestLongPasswordFailsAsInEtcd` in `tests/etcd` shows one. |
