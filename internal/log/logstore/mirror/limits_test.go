@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -49,4 +50,33 @@ func TestMinorityCannotEndMirrorWhileOthersArePaused(t *testing.T) {
 		others.Resume()
 		assert.Empty(knownbug.ExpectFailure(t, "11.68"), f.main.ListKeys(registerPrefix))
 	})
+}
+
+func TestBucketThatIgnoresLargePutsFailsOverSoon(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		p := f.startMembers(1)[0]
+		p.getBucket(tailURL).client.Store(new(Bucket(largePutDropper{p.clients[tailURL], f})))
+		f.Go(func() {
+			ctx, cancel := f.WithTimeout(f.ctx, 15*time.Second)
+			defer cancel()
+			_ = p.Create(ctx, firstKey, largeBody) // Its timeout starts the tests.
+		})
+		f.sleep(10 * time.Second)
+		assert.NotEmpty(knownbug.ExpectFailure(t, "21.10"), f.main.ListKeys(registerPrefix))
+		f.sleep(30 * time.Second)
+		assert.Equal(t, []string{headURL}, p.GetStatus().ActiveURLs)
+	})
+}
+
+// largePutDropper never answers a create-only PUT of largeBody.
+type largePutDropper struct {
+	Bucket
+	fixture *fixture
+}
+
+func (d largePutDropper) Create(ctx context.Context, key string, body []byte) error {
+	if len(body) >= len(largeBody) {
+		return d.fixture.Sleep(ctx, time.Hour)
+	}
+	return d.Bucket.Create(ctx, key, body)
 }
