@@ -121,7 +121,7 @@ The product's code is that of 1a37d2c9. These ran beside each other, at a load a
 
 ## Other open cases
 
-- [Known issues](../docs/known-issues.md) lists every open bug. 1.40 no longer shows, for an unknown reason.
+- [Known issues](../README.md#known-issues) lists every open bug. 1.40 no longer shows, for an unknown reason.
 - At a load average of 150-500, seven tests failed: `TestSlowRequestDoesNotHideEarlyExpiry`, `TestStaleReadsWorkThroughStoreOutage`, `TestToolsNameObjectThatStaysUnreadable`, `TestConcurrentMoves`, `TestMoveIntoAndOutOfLogStores`, `TestFaultsOnRealStores` (Azurite saturates: 1.54), and `TestStalledWatchersResumeAcrossLargeDeletion`.
   In the last, **a member exceeded its cgroup of 512 MiB and was killed**. Its peak is 193-238 MiB normally, and 309-424 with 32 threads on a share of two cores, so garbage collection probably starved.
 - Under a body limit that is added while members run, small writes can fail beside a large one (10.1, 10.2). A full bucket stays full if all members are stopped.

@@ -36,7 +36,7 @@ Positions overlap in time, so a write waits for about one PUT. Failures take the
 more members race for fewer positions. A store at 20-80 ms gets five racers every 21 ms, one at a steady 30 ms
 two every 9 ms, and one at 5 ms a single racer every 4.3 ms. Retry delays follow the 95th percentile of recent store latency.
 Token buckets bound retries and repeated GETs, so a fault raises the request rates to at most 1.5 times the budget, which
-for GETs is four times `--put-budget`. The first GET of each position is exempt, so that replay is not slowed. The [checks of `cluster.json`](storage.md#checks-of-the-store) can [exceed that bound](../../docs/known-issues.md) in a partition.
+for GETs is four times `--put-budget`. The first GET of each position is exempt, so that replay is not slowed. The [checks of `cluster.json`](storage.md#checks-of-the-store) can [exceed that bound](../../README.md#known-issues) in a partition.
 
 ### Groups that cannot hear each other
 

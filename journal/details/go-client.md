@@ -75,7 +75,7 @@ The [proxy](proxy.md) gives all of this to unmodified clients. To do without it,
 
 | Key | Value |
 |---|---|
-| `tailrace-request-id` | Up to 256 bytes, unique to one write. The same ID with another request, or from another user, is an error. So is a UUIDv7 with one byte on each side, unless those are braces. 32 hexadecimal digits can [read as a UUIDv7](../../docs/known-issues.md), so give digests a prefix. |
+| `tailrace-request-id` | Up to 256 bytes, unique to one write. The same ID with another request, or from another user, is an error. So is a UUIDv7 with one byte on each side, unless those are braces. 32 hexadecimal digits can [read as a UUIDv7](../../README.md#known-issues), so give digests a prefix. |
 | `tailrace-min-revision` | A decimal revision. A read waits for it, or fails with `request timed out`. |
 
 ```sh

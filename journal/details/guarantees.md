@@ -59,7 +59,7 @@ Limits:
 
 Limits: a watch without a start revision starts at its member's revision, which may lag. A watch on a member that
 is cut off stays silent unless it uses `WithRequireLeader`. A watch that falls behind a compaction is canceled. With authentication, `clientv3` logs in
-to resume a watch. `rotate-keys`, clock skew and a login that times out end no watch, apart from the [known issues](../../docs/known-issues.md). A login that is refused, as after a password change, does. So does, as in etcd, an `auth enable` between a stream's login and the creation of its watch.
+to resume a watch. `rotate-keys`, clock skew and a login that times out end no watch, apart from the [known issues](../../README.md#known-issues). A login that is refused, as after a password change, does. So does, as in etcd, an `auth enable` between a stream's login and the creation of its watch.
 
 `clientv3` resumes a watch after its last event or progress notification. If that revision is compacted when a rotation, a loss of other read access or a proxy without members ends the stream,
 the watch first gets a progress notification, also without `WithProgressNotify`. Callers must accept a response without events. The Go client hides it from a watch without that option. Other clients get no such notification.

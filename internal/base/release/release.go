@@ -2,4 +2,4 @@
 package release
 
 // Version is the release that this source tree is or precedes. Release builds set it with -ldflags -X.
-var Version = "v0.4.0-dev"
+var Version = "v0.5.0-dev"

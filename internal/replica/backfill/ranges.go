@@ -94,9 +94,11 @@ func (q *rangeQueue) findNext(dropsPrefetches bool) (next *rangeRequest, isLinkF
 	isLinkFull = q.runningBytes >= minBulkBytes
 	for priority, requests := range q.waiting {
 		for ; len(requests) > 0; requests = requests[1:] {
-			if first := requests[0]; !first.isWaiting(mvcc.FetchPriority(priority)) {
+			first := requests[0]
+			if !first.isWaiting(mvcc.FetchPriority(priority)) {
 				continue
-			} else if dropsPrefetches && first.priority == mvcc.FetchAhead {
+			}
+			if dropsPrefetches && first.priority == mvcc.FetchAhead {
 				q.finishRequest(first, mvcc.ErrFetchBudgetExceeded)
 			} else if first.file.isLocal(first.start, first.end) {
 				q.finishRequest(first, nil)
