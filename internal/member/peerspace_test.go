@@ -6,9 +6,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 func TestSilentPeerHasSpaceUntilTheStoreAcceptsWrites(t *testing.T) {
@@ -36,4 +38,12 @@ func TestSilentPeerHasSpaceUntilTheStoreAcceptsWrites(t *testing.T) {
 		peer.IsDiskShort = true
 		require.False(t, checkAfter(0, 0, nil), "a peer that reports its shortage causes no delay")
 	})
+}
+
+func TestSilentPeerHasSpaceIfTheShortageBeginsLateInAnOutage(t *testing.T) {
+	var peer registry.Record
+	peer.ID, peer.IsReady, peer.WrittenAt = 2, true, time.Now()
+	var tracker peerSpaceTracker
+	hasSpace := tracker.mayHaveSpace([]registry.Record{peer}, 1, peer.WrittenAt.Add(time.Hour), 0, func() error { return context.DeadlineExceeded })
+	assert.True(knownbug.ExpectFailure(t, "4.24"), hasSpace)
 }

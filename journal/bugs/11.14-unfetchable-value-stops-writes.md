@@ -33,4 +33,4 @@ The first version listed values by rules of its own, and an independent check by
 
 ## Test
 
-`TestUnavailableValueFailsOnlyItsOwnWrite` and `TestPartialMembersGetUnavailableValuesFromEachOther` in `tests/recovery`, and `TestValuesAreFetchedBeforeTheProposal` in `internal/replica/recovery`.
+`TestUnavailableValueFailsOnlyItsOwnWrite` and `TestPartialMembersGetUnavailableValuesFromEachOther` in `tests/recovery`, and `TestValuesAreFetchedBeforeTheProposal` in `internal/replica/recovery`. `TestUnavailableValueInLogDelaysNoUnrelatedWrite` is expected to fail, for the first case that remains.

@@ -35,7 +35,7 @@ The alarm follows the crash of the last member with space 5-15 s later, and any 
 
 ## Test
 
-`peerspace_test.go` in `internal/member`, and `TestMemberWithSpaceLiftsAlarmWithoutCompaction` and `TestPeerWithSpaceButNoStorePreventsTheAlarm` in `tests/resources`.
+`peerspace_test.go` in `internal/member`, and `TestMemberWithSpaceLiftsAlarmWithoutCompaction` and `TestPeerWithSpaceButNoStorePreventsTheAlarm` in `tests/resources`. `TestSilentPeerHasSpaceIfTheShortageBeginsLateInAnOutage` is expected to fail.
 
 ## Testers' runs
 

@@ -15,12 +15,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -264,20 +266,8 @@ func TestPartialMembersGetUnavailableValuesFromEachOther(t *testing.T) {
 }
 
 func TestStopDoesNotWaitForUnavailableValue(t *testing.T) {
-	f := startPartialFixture(t, 3)
-	member, whole := f.Members[0], f.Members[2]
-	for _, wiped := range f.Members[:2] {
-		wiped.Wipe()
-	}
-	for _, wiped := range f.Members[:2] {
-		wiped.Start()
-	}
-	member.WaitReady()
-	f.Members[1].Kill()
-	f.failsRanges.Store(true)
-	client := member.NewClient()
-	testassert.RequireOK(client.Get(t.Context(), "swapped"))(t)
-	testassert.RequireOK(pb.NewKVClient(whole.NewClient().ActiveConnection()).Txn(t.Context(), newRemoteSwap()))(t)
+	f, client := startWithUnavailableValueInLog(t)
+	member := f.Members[0]
 	var swaps errgroup.Group
 	swaps.Go(func() error {
 		_, err := pb.NewKVClient(client.ActiveConnection()).Put(t.Context(), &pb.PutRequest{Key: []byte("later")})
@@ -362,4 +352,32 @@ func TestWaitingReadsAreRefusedBeyondTheirMemory(t *testing.T) {
 	testassert.RequireOK(client.Put(t.Context(), "key", newLargeValue(0)+newLargeValue(1)+newLargeValue(2)))(t)
 	cancelReads()
 	require.NoError(t, reads.Wait())
+}
+
+// startWithUnavailableValueInLog returns a client of the first member, which is partial, has no partial peer, and
+// cannot fetch a value that a committed transaction compares.
+func startWithUnavailableValueInLog(t *testing.T) (*partialFixture, *clientv3.Client) {
+	f := startPartialFixture(t, 3)
+	member, whole := f.Members[0], f.Members[2]
+	for _, wiped := range f.Members[:2] {
+		wiped.Wipe()
+	}
+	for _, wiped := range f.Members[:2] {
+		wiped.Start()
+	}
+	member.WaitReady()
+	f.Members[1].Kill()
+	f.failsRanges.Store(true)
+	client := member.NewClient()
+	testassert.RequireOK(client.Get(t.Context(), "swapped"))(t)
+	testassert.RequireOK(pb.NewKVClient(whole.NewClient().ActiveConnection()).Txn(t.Context(), newRemoteSwap()))(t)
+	return f, client
+}
+
+func TestUnavailableValueInLogDelaysNoUnrelatedWrite(t *testing.T) {
+	_, client := startWithUnavailableValueInLog(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := client.Put(ctx, "unrelated", "")
+	assert.NoError(knownbug.ExpectFailure(t, "11.14"), err)
 }
