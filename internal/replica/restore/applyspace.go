@@ -43,7 +43,8 @@ func (d *Database) WaitForSpace(ctx context.Context, hasCaughtUp bool) error {
 		d.config.Logger.Warn("the disk is almost full, so the log waits for the end of the download", "spare_bytes", spareBytes)
 		d.download.RequireFullSpeed()
 	}
-	for !d.download.WaitForEnd(spacePollInterval) && ctx.Err() == nil {
+	for hasEnded := false; !hasEnded && ctx.Err() == nil; {
+		hasEnded = d.download.WaitForEnd(spacePollInterval)
 	}
 	if d.download.IsComplete() && ctx.Err() == nil {
 		d.reclaimSpace(ctx)
