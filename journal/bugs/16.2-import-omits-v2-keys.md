@@ -1,6 +1,6 @@
 # 16.2 `import` omits v2 keys without a word
 
-Status: fixed. Found by an independent model's check of 0.4.
+Status: fixed, except for [hidden keys](26.6-import-omits-hidden-v2-keys.md). Found by an independent model's check of 0.4.
 
 **Cause.** etcd keeps the v2 API's keys outside the database that a snapshot holds.
 

@@ -15,11 +15,13 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/testing/protocmp"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -116,10 +118,15 @@ func TestImportReportsV2Keys(t *testing.T) {
 		return string(output)
 	}
 	require.NotContains(t, runImport(), "v2 API")
-	request := testassert.RequireOK(http.NewRequestWithContext(t.Context(), http.MethodPut, endpoint+"/v2/keys/network/subnet?value=v", nil))(t)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	require.Equal(t, http.StatusCreated, response.StatusCode)
+	putV2Key := func(key string) {
+		request := testassert.RequireOK(http.NewRequestWithContext(t.Context(), http.MethodPut, endpoint+"/v2/keys"+key+"?value=v", nil))(t)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusCreated, response.StatusCode)
+	}
+	putV2Key("/_hidden/key")
+	assert.Contains(knownbug.ExpectFailure(t, "26.6"), runImport(), "v2 API")
+	putV2Key("/network/subnet")
 	require.Contains(t, runImport(), "omitting the keys of etcd's v2 API")
 }
