@@ -14,10 +14,11 @@ const (
 	stageAuthorization writeStage = iota
 	// stageLimits lets a write above the limits pass only if it is a retry.
 	stageLimits
+	// stageValues fetches what apply will read on a member that still downloads its data.
+	// It precedes stageResponseSize, which would fetch the same values one at a time.
+	stageValues
 	// stageResponseSize refuses a write that would take effect and then lose its response.
 	stageResponseSize
-	// stageValues fetches what apply will read on a member that still downloads its data.
-	stageValues
 	// stageResponseShare reserves memory for the response.
 	stageResponseShare
 	stageProposal
@@ -48,11 +49,11 @@ func (w *asyncWrite) enterStage(stage writeStage) (mustWait bool) {
 		return err != nil
 	case stageLimits:
 		return isFirstVisit && w.exceedsLimits
-	case stageResponseSize:
-		w.annotateProposal()
-		return isFirstVisit && w.needsResponseCheck()
 	case stageValues:
+		w.annotateProposal()
 		return w.server.state.MayFetchValues(&w.proposal)
+	case stageResponseSize:
+		return isFirstVisit && w.needsResponseCheck()
 	default:
 		return w.needsResponseShare()
 	}
@@ -67,10 +68,10 @@ func (w *asyncWrite) waitAndAdvance(stage writeStage) {
 		w.proposal.Identity, err = w.server.authorizeAfterBarrier(w.Context, (*auth.State).CheckUser)
 	case stageLimits:
 		err = w.refuseUnlessRetry()
-	case stageResponseSize:
-		err = w.confirmResponseSize()
 	case stageValues:
 		err = convertFetchRefusal(w.fetchValues())
+	case stageResponseSize:
+		err = w.confirmResponseSize()
 	default:
 		err = w.reserveResponseShare()
 	}

@@ -31,6 +31,7 @@ import (
 const (
 	largeValueCount, largeValueBytes = 10_000, 8 << 10
 	largeValuesPerTxn                = 100
+	minParallelRangeCount            = 5
 	wholeMessage                     = `msg="all data is local"`
 )
 
@@ -47,6 +48,9 @@ type partialFixture struct {
 	*fixture
 	holdsChunks, holdsRanges, failsRanges atomic.Bool
 	failedRangeCount                      atomic.Int64
+	// delaysRanges makes ranged GETs slow enough to overlap, which delayedRangeCount and hasParallelRanges record.
+	delaysRanges, hasParallelRanges atomic.Bool
+	delayedRangeCount               atomic.Int64
 }
 
 func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
@@ -74,6 +78,13 @@ func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
 			if !isChunk && f.failsRanges.Load() {
 				f.failedRangeCount.Add(1)
 				panic(http.ErrAbortHandler)
+			}
+			if !isChunk && f.delaysRanges.Load() {
+				if f.delayedRangeCount.Add(1) >= minParallelRangeCount {
+					f.hasParallelRanges.Store(true)
+				}
+				time.Sleep(200 * time.Millisecond)
+				f.delayedRangeCount.Add(-1)
 			}
 			for (isChunk && f.holdsChunks.Load() || !isChunk && f.holdsRanges.Load()) && request.Context().Err() == nil {
 				time.Sleep(pollInterval)
@@ -380,4 +391,21 @@ func TestUnavailableValueInLogDelaysNoUnrelatedWrite(t *testing.T) {
 	defer cancel()
 	_, err := client.Put(ctx, "unrelated", "")
 	assert.NoError(knownbug.ExpectFailure(t, "11.14"), err)
+}
+
+func TestReadsOfWriteFetchTheirValuesInParallel(t *testing.T) {
+	const readCount = 60
+	f := startPartialFixture(t, 1)
+	member := f.Members[0]
+	member.ServeFlags = append(member.ServeFlags, "--memory-mib", "512") // The response may then exceed its limit.
+	member.Wipe()
+	member.Start()
+	member.WaitReady()
+	operations := []clientv3.Op{clientv3.OpPut("written", "")}
+	for index := range readCount {
+		operations = append(operations, clientv3.OpGet(formatLargeKey(index*largeValueCount/readCount)))
+	}
+	f.delaysRanges.Store(true)
+	testassert.RequireOK(member.NewClient().Txn(t.Context()).Then(operations...).Commit())(t)
+	require.True(t, f.hasParallelRanges.Load())
 }
