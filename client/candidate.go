@@ -37,6 +37,10 @@ type candidate struct {
 	unsettledIDs []string
 	// mayRepeatResignation is set after a resignation with an unknown outcome, which a cleanup may have finished.
 	mayRepeatResignation bool
+	// cleanup is the last one that this candidate has started, until it is adopted.
+	cleanup *cleanup
+	// sparedRevision is set in the cleanup of an owner's call, which removes only a key with another create revision.
+	sparedRevision int64
 }
 
 func (c *candidate) formatKey() string { return fmt.Sprintf("%s/%x", c.name, c.session.Lease()) }
@@ -44,7 +48,7 @@ func (c *candidate) formatKey() string { return fmt.Sprintf("%s/%x", c.name, c.s
 // acquire runs attempt, which sets createRevision and header once key is the owner.
 func (c *candidate) acquire(ctx context.Context, attempt func() error) (err error) {
 	defer func() {
-		if err != nil && c.key != "" && !c.isOwner {
+		if err != nil && c.key != "" && (!c.isOwner || len(c.unsettledIDs) > 0) {
 			c.startCleanup().waitForEnd(ctx)
 		}
 	}()
@@ -187,7 +191,7 @@ func (c *candidate) release(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if len(response.Kvs) == 0 {
+		if len(response.Kvs) == 0 || response.Kvs[0].CreateRevision == c.sparedRevision {
 			c.forgetKey()
 			return nil
 		}

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -27,14 +29,20 @@ type cleanup struct {
 	done   chan struct{}
 	// candidate belongs to the goroutine until done is closed.
 	candidate candidate
+	isAdopted atomic.Bool
 }
 
-// startCleanup hands the key of c to a goroutine.
+// startCleanup hands the key of c to a goroutine. An owner keeps its key: the goroutine removes only one that the failed call has created again.
 func (c *candidate) startCleanup() *cleanup {
 	ctx, cancel := context.WithCancel(c.session.Client().Ctx())
 	started, key := &cleanup{cancel: cancel, done: make(chan struct{}), candidate: *c}, cleanupKey{c.session.Client(), c.key}
+	if c.isOwner {
+		started.candidate.sparedRevision, started.candidate.createRevision = c.createRevision, 0
+	} else {
+		c.forgetKey()
+	}
+	started.candidate.unsettledIDs, c.cleanup = slices.Clone(started.candidate.unsettledIDs), started
 	cleanups.Store(key, started)
-	c.forgetKey()
 	go func() {
 		defer close(started.done)
 		defer cleanups.CompareAndDelete(key, started)
@@ -64,17 +72,25 @@ func (c *cleanup) tryRelease(ctx context.Context) (isFinal bool) {
 	return !isUnsettled(ctx, c.candidate.release(ctx))
 }
 
-// adoptCleanup stops the cleanup of the key of c, if one runs, and leaves the rest of its work to c.release.
+// adoptCleanup stops the cleanups of the key of c, and leaves the rest of their work to c.release.
 func (c *candidate) adoptCleanup() {
-	value, isRunning := cleanups.LoadAndDelete(cleanupKey{c.session.Client(), c.formatKey()})
-	if !isRunning {
+	if own := c.cleanup; own != nil { // It has left cleanups if it ended with a refusal.
+		c.cleanup = nil
+		c.takeOver(own)
+	}
+	if value, isRunning := cleanups.Load(cleanupKey{c.session.Client(), c.formatKey()}); isRunning {
+		c.takeOver(value.(*cleanup))
+	}
+}
+
+func (c *candidate) takeOver(started *cleanup) {
+	started.cancel()
+	<-started.done
+	remaining := started.candidate
+	// An owner has kept its IDs, and is one until its cleanup finds another key.
+	if started.isAdopted.Swap(true) || remaining.key == "" || remaining.sparedRevision != 0 && remaining.createRevision == 0 {
 		return
 	}
-	running := value.(*cleanup)
-	running.cancel()
-	<-running.done
-	if remaining := running.candidate; remaining.key != "" {
-		c.key, c.createRevision, c.isOwner = remaining.key, remaining.createRevision, false
-		c.unsettledIDs = append(c.unsettledIDs, remaining.unsettledIDs...)
-	}
+	c.key, c.createRevision, c.isOwner = remaining.key, remaining.createRevision, false
+	c.unsettledIDs = append(c.unsettledIDs, remaining.unsettledIDs...)
 }

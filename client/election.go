@@ -41,6 +41,7 @@ func (e *Election) Proclaim(ctx context.Context, value string) error {
 	if err == nil {
 		c.header = leadership.Header()
 	} else if errors.Is(err, concurrency.ErrElectionNotLeader) {
+		c.adoptCleanup()
 		if c.dropOwnership(); c.key != "" {
 			c.startCleanup()
 		}

@@ -1,6 +1,7 @@
 package locks_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -29,6 +30,11 @@ type callFaults struct {
 	lateCalls                      chan func(context.Context) error
 	// isBlocking makes each call of the KV and Election services wait for the end of its context.
 	isBlocking atomic.Bool
+	// isDenying refuses each deletion with a permission error, and counts it in deniedCount.
+	isDenying   atomic.Bool
+	deniedCount atomic.Int64
+	// losesCreation applies the next creation, and loses its response.
+	losesCreation atomic.Bool
 	// The call that reduces remainingCallCount to 0 runs cancelCall first.
 	remainingCallCount atomic.Int64
 	cancelCall         context.CancelFunc
@@ -45,6 +51,13 @@ func (f *callFaults) intercept(ctx context.Context, method string, request, resp
 	txn, _ := request.(*pb.TxnRequest)
 	isDeletion := strings.HasSuffix(method, "/Resign") || len(txn.GetSuccess()) > 0 && txn.Success[0].GetRequestDeleteRange() != nil
 	isCreation := strings.HasSuffix(method, "/Campaign") || len(txn.GetSuccess()) > 0 && txn.Success[0].GetRequestPut() != nil
+	if isCreation && f.losesCreation.CompareAndSwap(true, false) {
+		return cmp.Or(invoke(ctx, method, request, response, conn, options...), rpctypes.ErrGRPCTimeout)
+	}
+	if isDeletion && !f.delaysDeletion.Load() && f.isDenying.Load() {
+		f.deniedCount.Add(1)
+		return rpctypes.ErrGRPCPermissionDenied
+	}
 	if isDelayed := isCreation && f.delaysCreation.CompareAndSwap(true, false) || isDeletion && f.delaysDeletion.CompareAndSwap(true, false); !isDelayed {
 		return invoke(ctx, method, request, response, conn, options...)
 	}
@@ -205,5 +218,35 @@ func TestLateUnlockSparesTheNextMutexOfItsSession(t *testing.T) {
 		require.NoError(t, first.Unlock(ctx), "a repetition succeeds")
 		require.True(t, checkOwnership(ctx, t, etcd, second))
 		require.NoError(t, second.Unlock(ctx))
+	})
+}
+
+func TestRepeatedUnlockFinishesACleanupThatWasRefused(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, faults *callFaults) {
+		m := client.NewMutex(newSession(t, etcd), "name")
+		require.NoError(t, m.Lock(ctx))
+		faults.delaysDeletion.Store(true)
+		faults.isDenying.Store(true)
+		require.Error(t, m.Unlock(ctx))
+		testassert.WaitUntil(t, "the cleanup is refused", func() bool { return faults.deniedCount.Load() > 0 })
+		require.Equal(t, int64(1), countKeys(ctx, t, etcd, "name/"))
+		faults.isDenying.Store(false)
+		require.NoError(t, m.Unlock(ctx))
+		require.Zero(t, countKeys(ctx, t, etcd, "name/"))
+	})
+}
+
+func TestLostResponseOfAnOwnersLockRemovesOnlyANewKey(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, faults *callFaults) {
+		m := client.NewMutex(newSession(t, etcd), "name")
+		require.NoError(t, m.Lock(ctx))
+		faults.losesCreation.Store(true)
+		require.Error(t, m.Lock(ctx))
+		require.True(t, checkOwnership(ctx, t, etcd, m))
+
+		testassert.RequireOK(etcd.Delete(ctx, m.Key()))(t)
+		faults.losesCreation.Store(true)
+		require.Error(t, m.Lock(ctx))
+		testassert.WaitUntil(t, "the new key is deleted", func() bool { return countKeys(ctx, t, etcd, "name/") == 0 })
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -120,12 +121,17 @@ func TestRevertSkipsValueAboveTheTransportLimit(t *testing.T) {
 type delayedWatchStream struct {
 	grpc.ClientStream
 	mutex *sync.Mutex
+	// lacksStore makes the stream end once, as on a member without the store.
+	lacksStore *atomic.Bool
 }
 
 func (s delayedWatchStream) RecvMsg(response any) error {
 	err := s.ClientStream.RecvMsg(response)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.lacksStore.Swap(false) {
+		return rpctypes.ErrGRPCNoLeader
+	}
 	return err
 }
 
@@ -134,16 +140,18 @@ func TestRevertWaitsForItsWatchOfDeletions(t *testing.T) {
 	ctx, revision := t.Context(), f.putKey("key", "value")
 	testassert.RequireOK(f.client.Delete(ctx, "key"))(t)
 	var delay sync.Mutex
+	var lacksStore atomic.Bool
 	client := testcluster.NewClient(t, clientv3.Config{Endpoints: f.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(
 		func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 			stream, err := open(ctx, description, conn, method, options...)
-			return delayedWatchStream{stream, &delay}, err
+			return delayedWatchStream{stream, &delay, &lacksStore}, err
 		})}})
 	plan := testassert.RequireOK(revert.NewPlan(ctx, revert.Options{
 		Client: client, Keys: keyrange.Range{Key: []byte("key")}, Target: replay.Point{Revision: revision}, Directory: t.TempDir(),
 		TransactionLimit: revert.TransactionSize{KeyCount: command.MaxTxnOperations, ByteCount: command.MaxRequestBytes},
 	}))(t)
 	delay.Lock()
+	lacksStore.Store(true)
 	f.putKey("key", "later")
 	testassert.RequireOK(f.client.Delete(ctx, "key"))(t)
 	time.AfterFunc(time.Second, delay.Unlock)

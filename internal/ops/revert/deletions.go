@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/ops/history"
 	"github.com/nilvane/tailrace/internal/ops/replay"
@@ -52,6 +53,11 @@ func startDeletionTracker(ctx context.Context, options *Options, baseRevision in
 // catchUp returns the current revision, once the tracker has reached it. Its watch may be on a member that lags.
 func (t *deletionTracker) catchUp(ctx context.Context) (int64, error) {
 	current, err := t.options.readRevision(ctx)
+	for attemptCount := 1; isTransient(err) && attemptCount < maxAttemptCount; attemptCount++ {
+		if err = (scheduler.System{}).Sleep(ctx, retryDelay); err == nil {
+			current, err = t.options.readRevision(ctx)
+		}
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -96,7 +102,12 @@ func (t *deletionTracker) addDeletion(key []byte, revision int64) {
 func (t *deletionTracker) followDeletions(ctx context.Context, revision int64) error {
 	for {
 		var err error
-		if revision, err = t.watchDeletions(ctx, revision); !errors.Is(err, rpctypes.ErrCompacted) {
+		if revision, err = t.watchDeletions(ctx, revision); errors.Is(err, rpctypes.ErrNoLeader) {
+			if err := (scheduler.System{}).Sleep(ctx, retryDelay); err != nil {
+				return err
+			}
+			continue // The next stream may reach another member.
+		} else if !errors.Is(err, rpctypes.ErrCompacted) {
 			return err
 		}
 		slog.Info("replaying the log for later deletions of the keys to create, because they are compacted", "after_revision", revision)
@@ -120,9 +131,7 @@ func (t *deletionTracker) watchDeletions(ctx context.Context, baseRevision int64
 		case <-ticker.C:
 			wakeup.Notify(t.needsProgress)
 		case <-t.needsProgress:
-			if err := client.RequestProgress(ctx); err != nil {
-				return revision, err
-			}
+			_ = client.RequestProgress(ctx) // A stream that has failed also ends responses, with the cause.
 		case response, isOpen := <-responses:
 			if !isOpen {
 				return revision, cmp.Or(ctx.Err(), errors.New("the client is closed"))
