@@ -7,7 +7,6 @@ import (
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -221,8 +220,9 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	if selected.needsDescription && !member.health.isDescribed() && !member.health.getStatus(time.Time{}).offersSingleAttempt {
 		return balancer.PickResult{}, errNoLockFailover
 	}
-	if tracker, isStaleRead := info.Ctx.Value(trackerKey{}).(*RevisionTracker); isStaleRead {
-		tracker.observeSelectedCluster(p.clusterID)
+	origin, isStaleRead := info.Ctx.Value(trackerKey{}).(staleReadOrigin)
+	if isStaleRead {
+		origin.tracker.observeSelectedCluster(p.clusterID)
 	}
 	selected.conn.Store(p.conn)
 	selected.health.Store(member.health)
@@ -236,8 +236,11 @@ func (p *failoverPicker) Pick(info balancer.PickInfo) (balancer.PickResult, erro
 	}
 	// A single proxy tracks the revision itself.
 	if tracker, isRead := info.Ctx.Value(proxiedReadKey{}).(*RevisionTracker); isRead && p.hasSeveralEndpoints && !member.health.isDescribed() {
-		revision, clusterID := tracker.GetHighestWithCluster()
-		result.Metadata = metadata.Pairs(SeenRevisionKey, strconv.FormatUint(clusterID, 16)+"/"+strconv.FormatInt(revision, 10))
+		result.Metadata = formatSeenRevision(tracker.GetHighestWithCluster())
+	}
+	// The balancer does not know a proxy's cluster, so the proxy must tell whether the revision is from another one.
+	if isStaleRead && origin.clusterID != 0 && !member.health.isDescribed() {
+		result.Metadata = formatSeenRevision(origin.revision, origin.clusterID)
 	}
 	return result, nil
 }

@@ -26,6 +26,7 @@ const (
 	MinRevisionKey = "tailrace-min-revision"
 	// SeenRevisionKey is MinRevisionKey for a default read that a proxy's stale-read listener makes a stale one. Its value is
 	// CLUSTER/REVISION, with the cluster ID in hexadecimal, because the read must also reach a new cluster whose revisions are lower.
+	// With a stale read, it tells a proxy the cluster of the same value under MinRevisionKey.
 	SeenRevisionKey = "tailrace-seen-revision"
 	// LockAttemptsKey lists the ID of each attempt of a Lock or Campaign call, the present one last.
 	LockAttemptsKey = "tailrace-lock-attempts"

@@ -31,8 +31,19 @@ type RevisionTracker struct {
 	selectedClusterID uint64
 }
 
-// trackerKey passes the tracker from a stale read to the picker.
+// trackerKey passes a staleReadOrigin from a stale read to the picker.
 type trackerKey struct{}
+
+// staleReadOrigin has the revision that tracker has added to a read.
+type staleReadOrigin struct {
+	tracker   *RevisionTracker
+	revision  int64
+	clusterID uint64
+}
+
+func formatSeenRevision(revision int64, clusterID uint64) metadata.MD {
+	return metadata.Pairs(SeenRevisionKey, strconv.FormatUint(clusterID, 16)+"/"+strconv.FormatInt(revision, 10))
+}
 
 // proxiedReadKey passes the tracker from a default read to the picker. A proxy's stale-read listener makes that read a stale one.
 type proxiedReadKey struct{}
@@ -97,7 +108,8 @@ func (t *RevisionTracker) interceptUnary(ctx context.Context, method string, req
 }
 
 func (t *RevisionTracker) prepareStaleRead(ctx context.Context) context.Context {
-	return context.WithValue(WithMinRevision(ctx, t.GetHighest()), trackerKey{}, t)
+	revision, clusterID := t.GetHighestWithCluster()
+	return context.WithValue(WithMinRevision(ctx, revision), trackerKey{}, staleReadOrigin{t, revision, clusterID})
 }
 
 func allowsStaleRead(request any) bool {

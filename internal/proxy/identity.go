@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -76,10 +77,13 @@ func (p *proxy) newForwardedCall(ctx context.Context) (forwardedCall, error) {
 			outgoing[key] = values
 		}
 	}
-	if seen := metadata.ValueFromIncomingContext(ctx, client.SeenRevisionKey); len(seen) > 0 && getCaller(ctx).isReadOnly {
+	if seen := metadata.ValueFromIncomingContext(ctx, client.SeenRevisionKey); len(seen) > 0 {
 		_, clusterID := p.revisions.GetHighestWithCluster()
-		if revision, isSameCluster := strings.CutPrefix(seen[0], strconv.FormatUint(clusterID, 16)+"/"); isSameCluster {
+		seenCluster, revision, _ := strings.Cut(seen[0], "/")
+		if isSameCluster := seenCluster == strconv.FormatUint(clusterID, 16); isSameCluster && getCaller(ctx).isReadOnly {
 			outgoing.Append(client.MinRevisionKey, revision)
+		} else if index := slices.Index(outgoing[client.MinRevisionKey], revision); !isSameCluster && clusterID != 0 && index >= 0 {
+			outgoing[client.MinRevisionKey] = slices.Delete(outgoing[client.MinRevisionKey], index, index+1)
 		}
 	}
 	for key, values := range outgoing {

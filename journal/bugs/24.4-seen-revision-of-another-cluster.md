@@ -6,6 +6,6 @@ Status: fixed. Found by an independent model's check of the fix of [16.7](16.7-t
 
 **Cause.** `tailrace-seen-revision` had no cluster ID, as in 19.2.
 
-**Fix.** It has one, and the proxy ignores the revision of another cluster. An explicitly serializable read through a proxy still sends `tailrace-min-revision` without one, as in 0.4; that is an untested lead.
+**Fix.** It has one, and the proxy ignores the revision of another cluster. Serializable reads had the same fault ([26.7](26.7-stale-read-waits-for-another-cluster.md)).
 
 **Test.** `TestGoClientNeverGoesBackBetweenStaleReadListeners` in `tests/proxy`.

@@ -147,4 +147,8 @@ func TestGoClientNeverGoesBackBetweenStaleReadListeners(t *testing.T) {
 	seenHeader.Store(&pb.ResponseHeader{ClusterId: current.ClusterId + 1, Revision: 1000})
 	readHeader(reader)
 	require.Equal(t, current.ClusterId, readHeader(reader).ClusterId, "the revision of another cluster delays no read")
+
+	seenHeader.Store(&pb.ResponseHeader{ClusterId: current.ClusterId + 1, Revision: 1000})
+	readHeader(reader)
+	require.Equal(t, current.ClusterId, testassert.RequireOK(reader.Get(ctx, "key", clientv3.WithSerializable()))(t).Header.ClusterId)
 }
