@@ -31,6 +31,9 @@ A delay concerns the leases that the span has carried, and those whose last requ
 An independent check (a model) showed two errors of that rule alone, so it has two additions. A delayed stream also concerns each lease that no stream has renewed, or whose stream has ended on a connection that is still open.
 A login concerns other connections only once it has ended without a rejection, and until then the expiry waits for it.
 
+At first, the end of any stream by the member also concerned all older leases. Members end streams in short stalls of the store, so that could give an abandoned lease the failover period, and `TestShortStallsDelayExpiryByOneGracePeriodAtMost` failed once on a loaded machine. That cause is inferred from the code.
+The end of a stream whose requests were all read now concerns only its own connection.
+
 A delay counts until 2 s after its end, because its client then has a connection. A refusal counts until the lease's next request, because its client may be in a backoff.
 
 ## Results

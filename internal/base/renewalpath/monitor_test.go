@@ -55,13 +55,18 @@ func TestScopeAndDurationOfObstructions(t *testing.T) {
 		// expectedLater applies after recoveryTime.
 		expected, expectedLater scope
 	}{
-		"waiting connection":  {func(f *fixture) { f.StartConnection(); f.advanceTime(maxHoldTime) }, all, all},
-		"prompt connection":   {func(f *fixture) { f.endAfter(f.StartConnection(), maxHoldTime-1, Answered) }, none, none},
-		"late connection":     {func(f *fixture) { f.endAfter(f.StartConnection(), maxHoldTime, Answered) }, all, none},
-		"refused connection":  {func(f *fixture) { f.StartConnection().End() }, all, all},
-		"client fails":        {func(f *fixture) { f.endAfter(f.StartConnection(), 0, Abandoned) }, none, none},
-		"client gives up":     {func(f *fixture) { f.endAfter(f.StartConnection(), maxHoldTime, Abandoned) }, all, all},
-		"refused new stream":  {func(f *fixture) { f.connection.StartCall(KindKeepAlive).End() }, all, all},
+		"waiting connection": {func(f *fixture) { f.StartConnection(); f.advanceTime(maxHoldTime) }, all, all},
+		"prompt connection":  {func(f *fixture) { f.endAfter(f.StartConnection(), maxHoldTime-1, Answered) }, none, none},
+		"late connection":    {func(f *fixture) { f.endAfter(f.StartConnection(), maxHoldTime, Answered) }, all, none},
+		"refused connection": {func(f *fixture) { f.StartConnection().End() }, all, all},
+		"client fails":       {func(f *fixture) { f.endAfter(f.StartConnection(), 0, Abandoned) }, none, none},
+		"client gives up":    {func(f *fixture) { f.endAfter(f.StartConnection(), maxHoldTime, Abandoned) }, all, all},
+		"refused new stream": {func(f *fixture) { f.connection.StartCall(KindKeepAlive).End() }, all, all},
+		"ended new stream": {func(f *fixture) {
+			stream := f.connection.StartCall(KindKeepAlive)
+			stream.Release(1)
+			stream.End()
+		}, scope{granted: true}, scope{granted: true}},
 		"rejected new stream": {func(f *fixture) { f.endAfter(f.connection.StartCall(KindKeepAlive), 0, Rejected) }, none, none},
 		"rejected stream":     {func(f *fixture) { f.endAfter(f.stream, 0, Rejected) }, scope{renewed: true}, scope{renewed: true}},
 		"flooded stream":      {func(f *fixture) { f.stream.Hold(); f.advanceTime(maxHoldTime) }, scope{true, true, false}, scope{true, true, false}},

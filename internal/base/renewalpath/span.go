@@ -158,7 +158,15 @@ func (s *Span) addDelay(now time.Duration) {
 	}
 }
 
-func (s *Span) addRefusal(now time.Duration) { s.visitObstructions(now, (*obstruction).addRefusal) }
+func (s *Span) addRefusal(now time.Duration) {
+	// The timers know all requests of a stream without a hold, so its end concerns no other connection.
+	if s.kind == KindKeepAlive && s.holdCount.Load() == 0 && now-s.own.delayedAt >= recoveryTime {
+		s.own.addRefusal(math.MaxInt64)
+		s.connection.ofCalls.addRefusal(now)
+		return
+	}
+	s.visitObstructions(now, (*obstruction).addRefusal)
+}
 
 // visitObstructions implements Kind.
 func (s *Span) visitObstructions(now time.Duration, visit func(o *obstruction, through time.Duration)) {

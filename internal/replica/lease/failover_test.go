@@ -96,14 +96,15 @@ func openIdleStream(path *renewalpath.Monitor) *renewalpath.Span {
 	return stream
 }
 
-func startLogin(path *renewalpath.Monitor) *renewalpath.Span {
+// startCall uses a new connection.
+func startCall(path *renewalpath.Monitor, kind renewalpath.Kind) *renewalpath.Span {
 	connection := path.StartConnection()
 	connection.Release(1)
-	return connection.StartCall(renewalpath.KindLogin)
+	return connection.StartCall(kind)
 }
 
 func (m *member) endLoginAfter(path *renewalpath.Monitor, duration time.Duration, outcome renewalpath.Outcome) {
-	login := startLogin(path)
+	login := startCall(path, renewalpath.KindLogin)
 	m.process.Go(func() {
 		_ = m.process.Sleep(context.Background(), duration) // Only the end of the test interrupts it.
 		login.SetOutcome(outcome)
@@ -134,9 +135,9 @@ func TestRenewerWaitsForAClientThatMayHaveLeft(t *testing.T) {
 		"unanswered renewal":     {func(s scenario) { s.BeginRenewal(1) }, DefaultFailoverPeriod},
 		"one of two answered":    {func(s scenario) { s.BeginRenewal(1); s.BeginRenewal(1); s.answerRenewal(s.own) }, DefaultFailoverPeriod},
 		"evicted stream":         {func(s scenario) { s.own.Refuse() }, DefaultFailoverPeriod},
-		"refused stream":         {func(s scenario) { openIdleStream(s.path).End() }, DefaultFailoverPeriod},
+		"refused stream":         {func(s scenario) { startCall(s.path, renewalpath.KindKeepAlive).End() }, DefaultFailoverPeriod},
 		"waiting connection":     {func(s scenario) { s.path.StartConnection() }, DefaultFailoverPeriod},
-		"waiting login":          {func(s scenario) { startLogin(s.path) }, DefaultFailoverPeriod - expiryMargin},
+		"waiting login":          {func(s scenario) { startCall(s.path, renewalpath.KindLogin) }, DefaultFailoverPeriod - expiryMargin},
 		"late login":             {func(s scenario) { s.endLoginAfter(s.path, shortTTL+time.Second, renewalpath.Answered) }, DefaultFailoverPeriod},
 		"late wrong password":    {func(s scenario) { s.endLoginAfter(s.path, shortTTL+time.Second, renewalpath.Rejected) }, 1500 * time.Millisecond},
 		"input is not read":      {func(s scenario) { s.SetRenewalPath(renewalpath.NewMonitor(s.process.Now)) }, DefaultFailoverPeriod},
