@@ -63,7 +63,14 @@ The checkers did not run the triggers of 13.1, 13.2, 13.5, 3.21, 14.5, 14.6, 14.
 | Restarted members that serve on a shared link | 0 of 8 after 90 s | 8 of 8 after 9 s |
 | Puts that commit on a store that queues | At most 1,766 of 6,000 | 6,030 of 6,030 |
 
-The targets of speed are as in [0.4](release-0.4.md), and were not worked on.
+The targets of speed are as in [0.4](release-0.4.md), and were not worked on. The reference load ran three times each, alternately, with 0.4 and 87e05391.
+**The host withheld processors, so this shows no difference either way.** No run had a wrong answer.
+
+| Round | 0.4: write; read, p50 / p99 in ms | Now | Time waiting for a processor, 0.4 and now |
+|---|---|---|---|
+| 1 | 215 / 6,029; 1,802 / 6,095, with errors | 101 / 1,540; 103 / 1,442 | 647 and 333 s |
+| 2 | 137 / 483; 122 / 459 | 82 / 164; 63 / 139 | 707 and 401 s |
+| 3 | 52 / 85; 37 / 58 | 49 / 80; 35 / 54 | 201 and 12 s |
 
 ## What the fixes cost
 
@@ -91,4 +98,5 @@ The targets of speed are as in [0.4](release-0.4.md), and were not worked on.
 - The mirror: large probes may delay reports; the check of 21.7 is skipped while the head's probe is pending.
 - Many members that start at once each run the larger self-test. 13 s of failed reads of values made every downloading member restart its restore.
 - A `Mutex`'s cleanup could delete the key of a second client that shares its lease. `init --allow-existing` accepts a sealed prefix.
+- The pause and the speed of a move were not measured again at full size.
 - `objectstore/retry` has two windows for transfers, which should become one.

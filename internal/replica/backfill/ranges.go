@@ -100,11 +100,12 @@ func (q *rangeQueue) findNext(dropsPrefetches bool) (next *rangeRequest, isLinkF
 			}
 			if dropsPrefetches && first.priority == mvcc.FetchAhead {
 				q.finishRequest(first, mvcc.ErrFetchBudgetExceeded)
-			} else if first.file.isLocal(first.start, first.end) {
-				q.finishRequest(first, nil)
-			} else {
+				continue
+			}
+			if !first.file.isLocal(first.start, first.end) {
 				break
 			}
+			q.finishRequest(first, nil)
 		}
 		if q.waiting[priority] = requests; len(requests) == 0 {
 			continue
