@@ -86,7 +86,7 @@ The targets of speed are as in [0.4](release-0.4.md), and were not worked on. Th
 - Not seen to fail without their fix, although their cases did: the tests of 12.1, 12.17, 14.1, 14.7, 16.3, 16.8 and 22.3, and two of the mirror in `tests/operations`.
 - Open bugs without an expected-failure test: 3.21 (a benchmark shows it), 6.51, 6.53, 15.4, the rest of 1.54, 1.49, 1.55, 4.23, 10.1 and 10.2.
 - `TestShortStallsDelayExpiryByOneGracePeriodAtMost` failed once at a load average of 180. One cause, found by reading, is fixed; 72 further runs passed. A stall of the CPU can still fail it.
-- `TestTimeToLiveIsALowerBound/wipe` failed once by 0.1 s, when a call took 674 ms beside all other process tests, at a load average of 135. `scripts/test` now runs the lease tests alone, and one other package for each eight cores.
+- `TestTimeToLiveIsALowerBound/wipe` failed once by 0.1 s, beside all other process tests at a load average of 135. The bound of the remaining TTL is unchanged since 0.4, and loosens when a poll of the tail is late (by reading). `scripts/test` now runs the lease tests alone, and one other package for each eight cores.
 - `TestFaultsOnRealStores/azurite` fails on four busy cores, with 0.4 too (1.54).
 - Still to do: the 25 failing seeds, the fault test with moves in CI, and `TestStaleReadsWorkThroughStoreOutage`.
 
