@@ -87,6 +87,7 @@ The targets of speed are as in [0.4](release-0.4.md), and were not worked on. Th
 - Open bugs without an expected-failure test: 3.21 (a benchmark shows it), 6.51, 6.53, 15.4, the rest of 1.54, 1.49, 1.55, 4.23, 10.1 and 10.2.
 - `TestShortStallsDelayExpiryByOneGracePeriodAtMost` failed once at a load average of 180. One cause, found by reading, is fixed; 72 further runs passed. A stall of the CPU can still fail it.
 - `TestTimeToLiveIsALowerBound/wipe` failed once by 0.1 s, beside all other process tests at a load average of 135. The bound of the remaining TTL is unchanged since 0.4, and loosens when a poll of the tail is late (by reading). `scripts/test` now runs the lease tests alone, and one other package for each eight cores.
+- `TestMoveBoundsBytesInFlight` failed once on an idle machine: the window follows the measured rate, which depended on that machine. Its gateway now delays the small entries, with the same bound. **Nobody else has checked that change.**
 - `TestFaultsOnRealStores/azurite` fails on four busy cores, with 0.4 too (1.54).
 - Still to do: the 25 failing seeds, the fault test with moves in CI, and `TestStaleReadsWorkThroughStoreOutage`.
 

@@ -239,6 +239,10 @@ func TestMoveBoundsBytesInFlight(t *testing.T) {
 				if isPutBelow(request, sourceURL, cluster.MoveKey) {
 					writeEntries()
 				}
+				// The window follows the measured rate, which the small entries would otherwise raise to that of this machine.
+				if isPutBelow(request, targetURL, logformat.KeyPrefix) && request.ContentLength < int64(len(value)) {
+					time.Sleep(time.Second)
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				if isReleased || !isPutBelow(request, targetURL, logformat.KeyPrefix) || request.ContentLength < int64(len(value)) {
@@ -248,6 +252,7 @@ func TestMoveBoundsBytesInFlight(t *testing.T) {
 				isReleased = attemptCounts[request.URL.Path] == 4
 				return http.StatusServiceUnavailable
 			}))...)
+			t.Logf("%d entries were in flight", len(attemptCounts))
 			assert.LessOrEqual(t, len(attemptCounts), entryCount/2)
 			f.restartMember(targetURL)
 		})
