@@ -117,7 +117,7 @@ func TestFailedMembersShareCallsUntilProbesPass(t *testing.T) {
 
 func TestHedgesFromSilentMemberNeedNoCredit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		exhausted, member := &hedger{storeDebt: maxHedgeCredit}, newMemberHealth()
+		exhausted, member := &hedger{shared: &callStatistics{storeDebt: maxHedgeCredit}}, newMemberHealth()
 		takeCredit := func() bool {
 			isSilent, _ := member.getSilence()
 			return exhausted.takeCredit(write, isSilent, true)

@@ -89,12 +89,10 @@ type Options struct {
 // the highest revision seen, so use one result for one cluster only.
 func DialOptions(options Options) []grpc.DialOption {
 	retries := retryPolicy{
-		attemptTimeout:   cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout),
-		maxAttempts:      cmp.Or(options.MaxAttempts, DefaultMaxAttempts),
-		overloadTimeout:  options.OverloadTimeout,
-		writeBudget:      &retryBudget{},
-		largeWriteBudget: &retryBudget{},
-		hedger:           &hedger{isDisabled: options.DisableHedging},
+		attemptTimeout:  cmp.Or(options.AttemptTimeout, DefaultAttemptTimeout),
+		maxAttempts:     cmp.Or(options.MaxAttempts, DefaultMaxAttempts),
+		overloadTimeout: options.OverloadTimeout,
+		callers:         &callerTable{isHedgingDisabled: options.DisableHedging},
 	}
 	revisions := cmp.Or(options.Revisions, new(RevisionTracker))
 	config := balancerConfig{ClusterName: options.ClusterName, Zone: options.Zone, ProbeInterval: cmp.Or(max(options.ProbeInterval, 0), DefaultProbeInterval)}

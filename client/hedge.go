@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -30,7 +31,7 @@ const (
 	// reservedCredit is only for calls that have waited half as long again as the hedge delay. On a busy
 	// cluster, calls that are barely late would otherwise use all credit before a stalled one gets any.
 	reservedCredit = maxHedgeCredit / 4
-	// overloadPause is how long no call is hedged after a member has reported overload.
+	// overloadPause is how long a caller's calls are not hedged after a member has refused one for overload.
 	overloadPause = time.Second
 	// overloadMemory is how long a timeout is then taken for overload, because refusals arrive late over a full link.
 	overloadMemory = 5 * time.Second
@@ -76,32 +77,66 @@ func (k callKind) isWrite() bool { return k == write || k == largeWrite }
 
 func (k callKind) needsStore() bool { return k != staleRead && k != staleRangeRead }
 
-// hedger sends a late call to a second member. Only answers earn hedges, so an
-// outage of the store, in which nothing answers, adds no more than the saved ones.
-type hedger struct {
-	isDisabled bool
-
+// callStatistics is what earlier calls say about the cluster.
+type callStatistics struct {
 	mutex     sync.Mutex
 	latencies [callKindCount]latencyWindow
 	// The debts are the parts of maxHedgeCredit that hedges have used. Stale reads have their own, because they go on in an outage.
 	storeDebt, staleDebt int
-	overloadedAt         time.Time
 	// failureCount counts the consecutive failures of calls that need the store.
 	failureCount int
 }
 
-func (h *hedger) selectDebt(kind callKind) *int {
+func (s *callStatistics) clone() *callStatistics {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &callStatistics{latencies: s.latencies, storeDebt: s.storeDebt, staleDebt: s.staleDebt, failureCount: s.failureCount}
+}
+
+func (s *callStatistics) selectDebt(kind callKind) *int {
 	if kind.needsStore() {
-		return &h.storeDebt
+		return &s.storeDebt
 	}
-	return &h.staleDebt
+	return &s.staleDebt
+}
+
+// hedger sends a late call of one caller to a second member. Only answers earn hedges, so an
+// outage of the store, in which nothing answers, adds no more than the saved ones.
+type hedger struct {
+	isDisabled bool
+	shared     *callStatistics
+
+	mutex        sync.Mutex
+	overloadedAt time.Time
+	// own replaces shared for overloadMemory after a refusal. This caller's waits and failures then say nothing about the others' calls.
+	own *callStatistics
+}
+
+// lockStatistics also returns the time since the last refusal.
+func (h *hedger) lockStatistics() (statistics *callStatistics, refusalAge time.Duration) {
+	h.mutex.Lock()
+	if refusalAge = time.Since(h.overloadedAt); refusalAge >= overloadMemory {
+		h.own = nil
+	}
+	statistics = cmp.Or(h.own, h.shared)
+	h.mutex.Unlock()
+	statistics.mutex.Lock()
+	return statistics, refusalAge
+}
+
+func (h *hedger) observeRefusal() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.overloadedAt = time.Now(); h.own == nil {
+		h.own = h.shared.clone()
+	}
 }
 
 // isInOutage reports whether another member would probably not answer a call of kind either.
 func (h *hedger) isInOutage(kind callKind) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return kind.needsStore() && h.failureCount >= outageFailureCount
+	s, _ := h.lockStatistics()
+	defer s.mutex.Unlock()
+	return kind.needsStore() && s.failureCount >= outageFailureCount
 }
 
 func (h *hedger) isOverloaded() bool {
@@ -111,9 +146,9 @@ func (h *hedger) isOverloaded() bool {
 }
 
 func (h *hedger) getDelay(kind callKind) time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if window := &h.latencies[kind]; window.sampleCount >= minSampleCount {
+	s, _ := h.lockStatistics()
+	defer s.mutex.Unlock()
+	if window := &s.latencies[kind]; window.sampleCount >= minSampleCount {
 		return time.Duration(hedgeDelayFactor*float64(window.median)) + hedgeDelayMargin
 	}
 	return initialHedgeDelay
@@ -121,9 +156,9 @@ func (h *hedger) getDelay(kind callKind) time.Duration {
 
 // getLastLatency returns the lower latency of the last two answered calls of kind, or 0.
 func (h *hedger) getLastLatency(kind callKind) time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	window := &h.latencies[kind]
+	s, _ := h.lockStatistics()
+	defer s.mutex.Unlock()
+	window := &s.latencies[kind]
 	if window.sampleCount < 2 {
 		return 0
 	}
@@ -139,10 +174,10 @@ func (h *hedger) takeCredit(kind callKind, isSilent, mayUseReserve bool) bool {
 	} else if !mayUseReserve {
 		maxDebt -= reservedCredit
 	}
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	debt := h.selectDebt(kind)
-	if h.isDisabled || *debt+cost > maxDebt || !isSilent && time.Since(h.overloadedAt) < overloadPause {
+	s, refusalAge := h.lockStatistics()
+	defer s.mutex.Unlock()
+	debt := s.selectDebt(kind)
+	if h.isDisabled || *debt+cost > maxDebt || !isSilent && refusalAge < overloadPause {
 		return false
 	}
 	*debt += cost
@@ -150,25 +185,26 @@ func (h *hedger) takeCredit(kind callKind, isSilent, mayUseReserve bool) bool {
 }
 
 func (h *hedger) observeResult(kind callKind, latency time.Duration, err error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		h.observeRefusal()
+	}
+	s, _ := h.lockStatistics()
+	defer s.mutex.Unlock()
 	if err == nil {
-		h.latencies[kind].observe(latency)
-		debt := h.selectDebt(kind)
+		s.latencies[kind].observe(latency)
+		debt := s.selectDebt(kind)
 		*debt = max(*debt-1, 0)
-	} else if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-		h.overloadedAt = time.Now()
 	}
 	// This refusal needs the store. If it never came within the first attempt's timeout, a caller of the proxy would never log in again.
-	if kind.isWrite() && isTokenError(err) && latency > h.latencies[kind].median {
-		h.latencies[kind].observe(latency)
+	if kind.isWrite() && isTokenError(err) && latency > s.latencies[kind].median {
+		s.latencies[kind].observe(latency)
 	}
 	switch outcome := classifyOutcome(err); {
 	case !kind.needsStore(), status.Code(err) == codes.Canceled:
 	case outcome == unknownOutcome, outcome == transientRefusal:
-		h.failureCount++
+		s.failureCount++
 	default:
-		h.failureCount = 0
+		s.failureCount = 0
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/client"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -173,5 +172,5 @@ func TestRefusalOfOneCallerLeavesTheHedgesOfAnother(t *testing.T) {
 		testassert.RequireOK(cluster.Put(metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, "other"), "key", "value"))(t)
 		latency = time.Since(startTime)
 	})
-	assert.LessOrEqual(knownbug.ExpectFailure(t, "15.2"), latency, 500*time.Millisecond, "the simulated time exceeds twice the hedge delay")
+	assert.LessOrEqual(t, latency, 500*time.Millisecond, "the simulated time exceeds twice the hedge delay")
 }

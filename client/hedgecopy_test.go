@@ -32,7 +32,7 @@ func (g *guardedResponse) ProtoReflect() protoreflect.Message {
 func TestHedgeDoesNotTouchResponseOfFirstCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		response := new(guardedResponse)
-		_, _, err := new(hedger).invoke(t.Context(), write, time.Hour, true, nil, response, func(ctx context.Context, target proto.Message) error {
+		_, _, err := (&hedger{shared: new(callStatistics)}).invoke(t.Context(), write, time.Hour, true, nil, response, func(ctx context.Context, target proto.Message) error {
 			selected := ctx.Value(selectionKey{}).(*selection)
 			selected.health.Store(newMemberHealth())
 			selected.hasAlternative.Store(true)
@@ -49,7 +49,7 @@ func TestHedgeDoesNotTouchResponseOfFirstCopy(t *testing.T) {
 }
 
 func TestRefusalOfOneCallLeavesTheHedgesForSilentMembers(t *testing.T) {
-	var h hedger
+	h := hedger{shared: new(callStatistics)}
 	h.observeResult(write, 0, rpctypes.ErrGRPCRequestTooManyRequests)
 	h.overloadedAt = h.overloadedAt.Add(time.Hour) // The pause outlasts the test.
 	require.False(t, h.takeCredit(write, false, true))

@@ -38,9 +38,7 @@ type retryPolicy struct {
 	attemptTimeout  time.Duration
 	maxAttempts     int
 	overloadTimeout time.Duration
-	hedger          *hedger
-	// Small and large writes have separate budgets, so that bulk data does not delay the release of a lock.
-	writeBudget, largeWriteBudget *retryBudget
+	callers         *callerTable
 }
 
 func (p retryPolicy) interceptUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) (err error) {
@@ -84,20 +82,21 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	if policy.strategy == hedge {
 		send = (&responseGate{kind: kind, send: send}).sendCopy
 	}
-	budget, tookCredit := p.writeBudget, false
+	caller := p.callers.getState(ctx)
+	budget, tookCredit := &caller.writeBudget, false
 	if kind == largeWrite {
-		budget = p.largeWriteBudget
+		budget = &caller.largeWriteBudget
 	}
 	// unknownCount attempts of a write may have applied, late included.
-	timeout, unknownCount := max(p.attemptTimeout, 2*p.hedger.getLastLatency(kind)), 0
+	timeout, unknownCount := max(p.attemptTimeout, 2*caller.hedger.getLastLatency(kind)), 0
 	for attempt, startTime := 1, time.Now(); ; attempt++ {
 		backoffStep, avoided := attempt, member
-		if p.hedger.isInOutage(kind) {
+		if caller.hedger.isInOutage(kind) {
 			timeout, backoffStep = max(timeout, outageTimeoutFactor*p.attemptTimeout), attempt+outageAttemptCount
 		}
 		if policy.strategy == hedge {
 			var started *lateAttempt
-			if member, started, err = p.hedger.invoke(ctx, kind, timeout, late == nil, member, result, send); started != nil {
+			if member, started, err = caller.hedger.invoke(ctx, kind, timeout, late == nil, member, result, send); started != nil {
 				late, ctx, result = started, started.retryCtx, responseType.New().Interface()
 			}
 		} else {
@@ -142,7 +141,7 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 				return err
 			}
 			// In an overload, a write that has timed out probably waits in its member's queue.
-			needsCredit := kind.isWrite() && (isRefused || errors.Is(err, rpctypes.ErrGRPCTimeout) && p.hedger.isOverloaded())
+			needsCredit := kind.isWrite() && (isRefused || errors.Is(err, rpctypes.ErrGRPCTimeout) && caller.hedger.isOverloaded())
 			if tookCredit = needsCredit && budget.takeCredit(request); tookCredit || !needsCredit {
 				break
 			}

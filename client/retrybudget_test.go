@@ -4,12 +4,14 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/client"
 )
@@ -42,4 +44,31 @@ func TestRefusedWritesAreRepeatedWithinABudget(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRefusedCallerLeavesTheRetryBudgetOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var wasRefused atomic.Bool
+		cluster := startCluster(t, client.Options{}, func(ctx context.Context, _ int) (int64, error) {
+			if metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)[0] == "limited" || !wasRefused.Swap(true) {
+				return 0, rpctypes.ErrGRPCRequestTooManyRequests
+			}
+			return 7, nil
+		})
+		put := func(token string) error {
+			ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token), 5*time.Second)
+			defer cancel()
+			_, err := cluster.Put(ctx, "key", strings.Repeat("v", 1000))
+			return err
+		}
+		var writes sync.WaitGroup
+		for range 200 {
+			writes.Go(func() { assert.Error(t, put("limited")) })
+		}
+		time.Sleep(time.Second)
+		startTime := time.Now()
+		assert.NoError(t, put("other"))
+		assert.Less(t, time.Since(startTime), 20*time.Millisecond, "the simulated time exceeds the first backoff")
+		writes.Wait()
+	})
 }

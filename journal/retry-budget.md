@@ -37,4 +37,4 @@ One run each, at a load average of 140-330 on 32 cores, with 40 renewed leases.
 | The same, after | 0.9-1.2 | 0 | 0 | 8 s |
 
 Recovery still exceeds 5 s, because the waiting writes are real demand until their deadline, which was 5 s here.
-The callers of a proxy share its budget, so a user who is refused for its rate can delay the repetitions of others.
+Each caller of a proxy has its own budget ([15.2](bugs/15.2-refusal-disables-all-hedges.md)).
