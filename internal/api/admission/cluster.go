@@ -53,6 +53,8 @@ func decodeWriterReport(payload []byte) (writerReport, error) {
 type receivedReport struct {
 	writerReport
 	receivedAt time.Time
+	// waits follow each report that has clients. They are nil if the peer runs release 0.4.
+	waits writerWaits
 }
 
 // clusterWriters knows the heavy writers of all members. It is safe for concurrent use.
@@ -75,10 +77,13 @@ func newClusterWriters(broadcast func([]byte), now time.Time) *clusterWriters {
 }
 
 func (c *clusterWriters) receiveReport(now time.Time, memberID uint64, payload []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	last, found := c.reports[memberID]
 	if report, err := decodeWriterReport(payload); err == nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.reports[memberID] = receivedReport{report, now}
+		c.reports[memberID] = receivedReport{report, now, last.waits}
+	} else if waits, isValid := decodeWriterWaits(payload); isValid && found {
+		c.reports[memberID] = receivedReport{last.writerReport, last.receivedAt, waits}
 	}
 }
 
@@ -103,6 +108,7 @@ func (c *clusterWriters) getSpread(client Client) int64 {
 // clusterView sums up the current reports.
 type clusterView struct {
 	ownClients []uint64
+	ownWaits   writerWaits
 	// hasLightCallers describes the peers, and pressure is the highest of those that have any.
 	hasLightCallers bool
 	pressure        float64
@@ -111,39 +117,53 @@ type clusterView struct {
 	hasUnequalSpreads bool
 	isPeerLimiting    bool
 	peerThroughput    float64
-	// A member's weight is its number of heavy clients, each divided by its spread. limitedWeight and limitedRate are sums over the peers that limit.
+	// A member's weight is the sum of its parts of the heavy clients' shares. limitedWeight and limitedRate are sums over the peers that limit.
 	ownWeight, limitedWeight, limitedRate float64
 }
 
-func (c *clusterWriters) getView(now time.Time) (view clusterView) {
+func (c *clusterWriters) getView(now time.Time, ownWaits writerWaits) (view clusterView) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.reports, func(_ uint64, report receivedReport) bool { return now.Sub(report.receivedAt) > reportLifetime })
 	maps.DeleteFunc(c.ownClients, func(_ uint64, seenAt time.Time) bool { return now.Sub(seenAt) > clientLifetime })
 	view.ownClients, c.adjustedAt, c.spreads = slices.Collect(maps.Keys(c.ownClients)), now, map[uint64]int64{}
-	countClients := func(clients []uint64) {
+	view.ownWaits = ownWaits
+	// Members that divided a share in different ways would raise each other's rates.
+	areWaitsKnown := true
+	for _, report := range c.reports {
+		areWaitsKnown = areWaitsKnown && (report.waits != nil || len(report.clients) == 0)
+	}
+	getClientWeight := func(waits writerWaits, client uint64) float64 {
+		if !areWaitsKnown {
+			return 1
+		}
+		return waits.getWeight(client)
+	}
+	totalWeights := map[uint64]float64{}
+	countClients := func(clients []uint64, waits writerWaits) {
 		view.writerCount += min(len(clients), 1)
 		for _, client := range clients {
 			c.spreads[client]++
+			totalWeights[client] += getClientWeight(waits, client)
 		}
 	}
-	getWeight := func(clients []uint64) (weight float64) {
+	getWeight := func(clients []uint64, waits writerWaits) (weight float64) {
 		for _, client := range clients {
-			weight += 1 / float64(c.spreads[client])
+			weight += getClientWeight(waits, client) / totalWeights[client]
 		}
 		return weight
 	}
-	countClients(view.ownClients)
+	countClients(view.ownClients, ownWaits)
 	for _, report := range c.reports {
-		countClients(report.clients)
+		countClients(report.clients, report.waits)
 	}
-	view.ownWeight = getWeight(view.ownClients)
+	view.ownWeight = getWeight(view.ownClients, ownWaits)
 	for _, report := range c.reports {
 		if view.peerThroughput += report.throughput; report.hasLightCallers {
 			view.hasLightCallers, view.pressure = true, max(view.pressure, report.pressure)
 		}
 		if report.isLimiting {
-			view.isPeerLimiting, view.limitedWeight, view.limitedRate = true, view.limitedWeight+getWeight(report.clients), view.limitedRate+report.rate
+			view.isPeerLimiting, view.limitedWeight, view.limitedRate = true, view.limitedWeight+getWeight(report.clients, report.waits), view.limitedRate+report.rate
 		}
 	}
 	// The hosts of one loader start at different times, and choose their members by chance.
@@ -169,6 +189,8 @@ func (v *clusterView) equalizeRate(rate float64, isLimiting bool) float64 {
 // publish sends nothing while no member has heavy writers.
 func (c *clusterWriters) publish(view clusterView, report writerReport) {
 	if report.clients = view.ownClients; c.broadcast != nil && (len(report.clients) > 0 || report.hasLightCallers && view.writerCount > 0) {
-		c.broadcast(report.encode())
+		if c.broadcast(report.encode()); len(report.clients) > 0 {
+			c.broadcast(view.ownWaits.encode(report.clients))
+		}
 	}
 }

@@ -23,6 +23,7 @@ const (
 type clusterModel struct {
 	members     []*Controller
 	writers     []*writerModel
+	loaders     []*loaderModel
 	connections connectionAllocator
 	random      *rand.Rand
 	now         time.Time
@@ -115,6 +116,9 @@ func (m *clusterModel) run(duration time.Duration) {
 			for range w.concurrency - w.inFlightCount {
 				m.sendWrite(w)
 			}
+		}
+		for _, loader := range m.loaders {
+			loader.sendWrites(m)
 		}
 		m.now, m.stepCount = m.now.Add(modelStep), m.stepCount+1
 		m.advanceLog()
@@ -402,7 +406,7 @@ func TestManyLightClientsAreNotHeavyAndTakeNoMemory(t *testing.T) {
 		c.Classify(Caller{Client: Client{User: fmt.Sprint(index)}}, &Demand{HeavyWrites: GetWriteCost(1, 1<<20)})
 	}
 	require.Len(t, c.cluster.ownClients, maxReportedClients)
-	require.Empty(t, c.cluster.getView(time.Now().Add(2*clientLifetime)).ownClients)
+	require.Empty(t, c.cluster.getView(time.Now().Add(2*clientLifetime), nil).ownClients)
 }
 
 func TestScansTakeTurnsByClient(t *testing.T) {

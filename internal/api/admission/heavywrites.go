@@ -79,7 +79,7 @@ type writeRegulator struct {
 
 func (r *writeRegulator) adjustRate(now time.Time, applyDelay time.Duration, hasLightCallers bool) {
 	r.measure(now)
-	view := r.cluster.getView(now)
+	view := r.cluster.getView(now, measureWriterWaits(r.gate, now))
 	hasBacklog := applyDelay > maxApplyDelay || r.gates[Apply].waitingCount.Load()+r.gates[LogSpace].waitingCount.Load() > 0
 	// A negative excess counts too, or the variance of the store's latency would look like a pressure.
 	excess := r.measureExcess(view, hasBacklog)
