@@ -115,3 +115,6 @@ The barrier saves little, because the wait is for the same processors. It would 
 The kept window has no limit until a first renewal is slow, so that a load of leases that are never renewed keeps its speed, and it allows for a slow store.
 While the hypervisor took about a quarter of the processors' time, it closed 333 and 74 channels on one core, against 0 and 84 for the throwaway window and 1,914 and 1,142 for pacing. Three runs of it alone closed 2, 595 and 155.
 It granted 28,000-48,000 leases there, against 66,000 for pacing. These runs preceded the cap of 2.5 s on the allowance for a slow store.
+
+With three members on one core, a stall of their processors also ends keep-alive streams as bypassed or without a leader: 0-366 streams in six runs. Runs that ended none closed as many channels
+(278, 302 and 1,504), so that loop is not the main cause, and was left. [3.21](bugs/3.21-renewal-burst-outruns-cpu.md) has the trace.

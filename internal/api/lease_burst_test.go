@@ -6,12 +6,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	wire "github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state/auth"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -271,4 +273,19 @@ func TestRepeatsBeyondTheLimitOfRenewalsShareOneCommand(t *testing.T) {
 	}
 	require.Zero(t, testassert.RequireOK(stream.Recv())(t).TTL)
 	require.EqualValues(t, 3, f.backend.machine.Position()-position)
+}
+
+// Responses are in order, so a commit of 2.5 s then takes all of firstResponseTimeout.
+func TestFirstRenewalBehindARepeatWaitsForOneCommit(t *testing.T) {
+	f := startFixture(t)
+	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(1, 1000), newGrantCommand(2, 1000))))
+	f.backend.closeGate(t)
+	stream := f.server.renewals.openStream(func(error) {})
+	defer stream.close()
+	stream.requestRenewal(1, auth.Identity{})
+	repeat, first := stream.requestRenewal(1, auth.Identity{}), stream.requestRenewal(2, auth.Identity{})
+	stream.queue.mutex.Lock()
+	defer stream.queue.mutex.Unlock()
+	require.NotZero(t, first.proposedAt)
+	assert.NotZero(knownbug.ExpectFailure(t, "3.21"), repeat.proposedAt, "the repeat waits for an earlier commit")
 }

@@ -19,9 +19,20 @@ A window of grants follows the delay of first renewals. [Bursts of renewals](../
 
 With all three members on one core of a starved machine, runs still closed up to 595 channels. No limit in the member bounds the time that a client or the store waits for a processor. A `DialTimeout` above 4 s lengthens the client's wait.
 
+A throwaway build logged the window, the requests and the proposals of each second in `BenchmarkGrantBurst -leases 250000 -clients 250`. The channels close only after 25-60 s, when the *standing* renewals near the capacity:
+about 200,000 leases of 60 s for three members on one core. Leases that were granted together are due together. Once such a wave takes over 0.5 s, the clients repeat their requests,
+and a member went from 5,000 requests and proposals in one logged interval to 40,000 requests and up to 25,000 proposals. Apply was 40% of the profile. A first renewal then waits two commits, because it follows a repeat on its stream.
+
+| Option | Result |
+|---|---|
+| Two slots instead of 64 while a backlog's commits take over 1.25 s | Closed channels, one run each, before and with it: 278 and 302 (members on one core, the rest on another); 869 and 199 (all on one core); 0 and 5,187 (the rest on three cores). The lost leases were granted before the delay rose. Not kept. |
+| Answer a repeat from the earlier command, after a barrier | Not built. A lease must last its TTL from the sending of the last successful renewal. |
+| Let a first renewal overtake the responses for other leases | Not built. The proxy and the Go client of 0.4 match responses by their order. |
+| Propose a waiting repeat as soon as a first renewal follows it | Not built. In a burst of grants no repeat would share a command, which raises the load that causes the delay. |
+
 ## Test
 
-`TestSlowFirstRenewalLimitsTheGrants` and `TestGrantWindowFollowsTheFirstRenewals` in `internal/api`. Only `BenchmarkGrantBurst` in `tests/leases` shows the rest, because it depends on the speed of the machine.
+`TestSlowFirstRenewalLimitsTheGrants` and `TestGrantWindowFollowsTheFirstRenewals` in `internal/api`. `TestFirstRenewalBehindARepeatWaitsForOneCommit` is expected to fail. `BenchmarkGrantBurst` in `tests/leases` shows the losses, which depend on the speed of the machine.
 
 ## Large puts on the same connection
 
