@@ -92,7 +92,7 @@ func Listen(config Config, options ListenerOptions) (*Listener, error) {
 		// No renewal arrives on these ports, so nothing reads their Monitor.
 		monitoring: clientport.NewRouter(options.Logger, options.Monitors, renewalpath.NewMonitor(scheduler.System{}.Now)),
 	}
-	options.Registerer.MustRegister(admissionCollector{l}, usageCollector{l})
+	options.Registerer.MustRegister(admissionCollector{l}, usageCollector{l}, newJoinDelayGauge(l))
 	if err := l.openPorts(options.Registerer); err != nil {
 		l.Close()
 		return nil, err

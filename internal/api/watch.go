@@ -32,6 +32,12 @@ type watchMessage struct {
 // GetMessageLength implements transport.MessagePart.
 func (m *watchMessage) GetMessageLength() int { return m.response.GetMessageLength(&m.header) }
 
+// CanJoin implements transport.JoinableMessage. clientv3 creates the watches of a stream one at a time, so only events wait.
+func (m *watchMessage) CanJoin() bool {
+	eventCount, _ := m.response.MeasureEvents()
+	return eventCount > 0
+}
+
 // IsLastPart implements gateway.MessagePart.
 func (m *watchMessage) IsLastPart() bool { return m.response.IsLastPart() }
 

@@ -160,7 +160,7 @@ func (c *Call) HasMoreInput() bool { return c.hasMoreInput }
 func (c *Call) AfterWrite(observe func(finishedAt time.Time)) { c.afterWrite = observe }
 
 // AllowDelay lets the response wait for up to maxSpacingDelay while the
-// server is busy, so that it shares a write with other messages.
+// server is busy, and for the join delay, so that it shares a write with other messages.
 func (c *Call) AllowDelay() { c.allowsDelay = true }
 
 // DeferFlush makes Finish wake no goroutine for the write, because its caller is about to call
@@ -180,6 +180,7 @@ func (c *Call) Finish(response any, err error) {
 	}
 	conn.mutex.Lock()
 	defer conn.unlockAndQueueFlush(c.defersFlush)
+	startLength := conn.getOutputLength()
 	if message.head != nil {
 		conn.writeMessage(c, message)
 		if observe := c.afterWrite; observe != nil && conn.output != nil {
@@ -195,6 +196,10 @@ func (c *Call) Finish(response any, err error) {
 		conn.releaseCall(c)
 	} else {
 		conn.endStream(c, c.encodeTrailers(err))
+	}
+	// A read that is answered on arrival needs no further packet, because it replaces the acknowledgement.
+	if c.allowsDelay && !conn.isReading {
+		conn.markJoinable(startLength)
 	}
 }
 

@@ -94,6 +94,7 @@ type connection struct {
 
 	writer
 	pings    pingState
+	probe    queueProbe
 	shedding shedState
 }
 

@@ -76,6 +76,11 @@ func admitInto(clients *budget.Clients) func(net.Conn) *budget.Client {
 }
 
 func startFixture(t testing.TB, configure ...func(*Config)) *fixture {
+	return startConfiguredFixture(t, func(*Server) {}, configure...)
+}
+
+// startConfiguredFixture calls prepare before the server starts.
+func startConfiguredFixture(t testing.TB, prepare func(*Server), configure ...func(*Config)) *fixture {
 	config := Config{
 		TakeClient: admitInto(budget.NewClients(budget.Unlimited)), MetadataKeys: []string{"echo-bin", "token", "key-bin"},
 		RequestRefusal: status.Error(codes.ResourceExhausted, "no memory"), StreamRefusal: status.Error(codes.Unavailable, "no memory"),
@@ -97,6 +102,7 @@ func startFixture(t testing.TB, configure ...func(*Config)) *fixture {
 	if _, isFuzzer := t.(*testing.F); !isFuzzer { // A fuzzer would not finish these calls.
 		f.server.RegisterAsync(heldPath, func(call *Call) { f.held <- call })
 	}
+	prepare(f.server)
 	require.NoError(t, f.server.Start(listener))
 	t.Cleanup(func() {
 		f.server.Abort()

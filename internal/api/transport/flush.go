@@ -9,6 +9,9 @@ func (c *connection) needsFlush() bool {
 // getFlushPriority spaces the messages of streams, for which no call waits. A
 // backlog takes many writes, so it is spaced only if that saves scarce CPU time.
 func (c *connection) getFlushPriority() flushPriority {
+	if c.canJoinOutput() {
+		return priorityJoined
+	}
 	if c.hasUrgentOutput || c.hasSendableBacklog() && !c.server.load.isBusy() {
 		return priorityUrgent
 	}
@@ -18,10 +21,19 @@ func (c *connection) getFlushPriority() flushPriority {
 // unlockAndFlush writes on the calling goroutine, but never waits for the client.
 // It leaves output to the flushQueue that waits there and is not urgent.
 func (c *connection) unlockAndFlush() {
-	if c.isFlushing || !c.needsFlush() || c.queuedPriority.Load() != priorityNone && c.getFlushPriority() != priorityUrgent {
+	if c.isFlushing || !c.needsFlush() {
 		c.mutex.Unlock()
 		return
 	}
+	if priority := c.getFlushPriority(); priority == priorityJoined || priority == prioritySpaced && c.queuedPriority.Load() >= prioritySpaced {
+		c.unlockAndScheduleFlush()
+		return
+	}
+	c.unlockAndWrite()
+}
+
+// unlockAndWrite makes the connection's entry in the flushQueue obsolete.
+func (c *connection) unlockAndWrite() {
 	c.isFlushing = true
 	c.queuedPriority.Store(priorityNone)
 	c.flushOnce()
@@ -50,7 +62,11 @@ func (s *Server) FlushDeferred() { s.flushes.runFlusherIfIdle() }
 func (c *connection) flushQueued() {
 	c.mutex.Lock()
 	c.queuedPriority.Store(priorityNone)
-	c.unlockAndFlush()
+	if c.isFlushing || !c.needsFlush() {
+		c.mutex.Unlock()
+		return
+	}
+	c.unlockAndWrite()
 }
 
 // flushOnce makes one write, and unlocks mutex. Its caller holds isFlushing,
@@ -59,12 +75,13 @@ func (c *connection) flushOnce() {
 	c.writeBacklogs()
 	output, afterWrite := c.output, c.afterWrite
 	if output != nil {
-		c.writeDeferredPingAck()
+		c.writePingAckIfSampleIsLarge()
+		c.writeRequestedProbe()
 	}
 	if len(c.sendQueue) == 0 {
 		c.sendQueue = nil
 	}
-	c.output, c.afterWrite, c.hasUrgentOutput = nil, nil, false
+	c.output, c.afterWrite, c.hasUrgentOutput, c.joinableBytes = nil, nil, false, 0
 	c.changed.Broadcast()
 	isLast := c.phase == phaseClosing
 	c.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,7 @@ type flushPriority = int32
 
 const (
 	priorityNone flushPriority = iota
+	priorityJoined
 	prioritySpaced
 	priorityUrgent
 )
@@ -35,11 +37,15 @@ const (
 // only while an entry is due. What a connection gains while it waits here goes
 // into the same packet, so the cost per message falls as the load rises.
 type flushQueue struct {
-	mutex          sync.Mutex
-	urgent, spaced flushList
-	flusherCount   int
-	nextWriteAt    time.Time
-	// hasTimer is set while a timer will start a flusher for the spaced and deferred entries.
+	// joinDelay is the time.Duration for which the entries of joined wait.
+	joinDelay atomic.Int64
+
+	mutex                  sync.Mutex
+	urgent, spaced, joined flushList
+	pushCount              int
+	flusherCount           int
+	nextWriteAt            time.Time
+	// hasTimer is set while a timer will start a flusher for the joined, spaced and deferred entries.
 	hasTimer bool
 }
 
@@ -47,6 +53,11 @@ type flushQueue struct {
 type flushEntry struct {
 	connection *connection
 	queuedAt   time.Time
+}
+
+// isCurrent also tells a joined entry from a later one of its connection, which it would otherwise write early.
+func (e flushEntry) isCurrent(priority flushPriority) bool {
+	return e.connection.queuedPriority.Load() == priority && (priority != priorityJoined || e.connection.joinedAt.Equal(e.queuedAt))
 }
 
 // flushList holds entries in arrival order.
@@ -60,7 +71,7 @@ func (l *flushList) getLength() int { return len(l.entries) - l.head }
 // peek drops obsolete entries, and returns the first of the rest.
 func (l *flushList) peek(priority flushPriority) (entry flushEntry, isFound bool) {
 	for ; l.getLength() > 0; l.dropFirst() {
-		if entry = l.entries[l.head]; entry.connection.queuedPriority.Load() == priority {
+		if entry = l.entries[l.head]; entry.isCurrent(priority) {
 			return entry, true
 		}
 	}
@@ -78,10 +89,15 @@ func (q *flushQueue) push(c *connection, priority flushPriority, isDeferred bool
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	list := &q.spaced
-	if priority == priorityUrgent {
+	now := time.Now()
+	switch priority {
+	case priorityUrgent:
 		list = &q.urgent
+	case priorityJoined:
+		list, isDeferred, c.joinedAt = &q.joined, true, now
 	}
-	list.entries = append(list.entries, flushEntry{c, time.Now()})
+	list.entries = append(list.entries, flushEntry{c, now})
+	q.pushCount++
 	switch {
 	case q.flusherCount > 0:
 	case isDeferred:
@@ -89,6 +105,14 @@ func (q *flushQueue) push(c *connection, priority flushPriority, isDeferred bool
 	case priority == priorityUrgent || !q.hasTimer:
 		q.startFlusher()
 	}
+}
+
+// takePushCount locks mutex, and returns the number of entries since its last call.
+func (q *flushQueue) takePushCount() (pushCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	pushCount, q.pushCount = q.pushCount, 0
+	return pushCount
 }
 
 func (q *flushQueue) startFlusher() {
@@ -127,7 +151,7 @@ func (q *flushQueue) takeNext() *connection {
 	c, dueCount := q.pop(time.Now())
 	switch {
 	case c == nil:
-		if q.flusherCount--; q.spaced.getLength() > 0 {
+		if q.flusherCount--; q.spaced.getLength()+q.joined.getLength() > 0 {
 			q.startTimer()
 		}
 	case dueCount > q.flusherCount*connectionsPerFlusher && q.flusherCount < maxFlusherCount:
@@ -151,13 +175,25 @@ func (q *flushQueue) pop(now time.Time) (c *connection, dueCount int) {
 		q.urgent.dropFirst()
 		return entry.connection, q.urgent.getLength()
 	}
-	entry, isFound := q.spaced.peek(prioritySpaced)
-	isOverdue := isFound && now.Sub(entry.queuedAt) >= maxSpacingDelay
-	if !isOverdue && (!isFound || !q.reserveWrite(now)) {
+	if c, dueCount = q.popSpaced(now, &q.spaced, prioritySpaced, 0); c != nil {
+		return c, dueCount
+	}
+	return q.popSpaced(now, &q.joined, priorityJoined, time.Duration(q.joinDelay.Load()))
+}
+
+// popSpaced is pop for a list whose entries are spaced once they have waited for delay.
+func (q *flushQueue) popSpaced(now time.Time, list *flushList, priority flushPriority, delay time.Duration) (c *connection, dueCount int) {
+	entry, isFound := list.peek(priority)
+	if !isFound {
 		return nil, 0
 	}
-	if q.spaced.dropFirst(); isOverdue {
-		dueCount = q.spaced.getLength()
+	spacedTime := now.Sub(entry.queuedAt) - delay
+	isOverdue := spacedTime >= maxSpacingDelay
+	if !isOverdue && (delay > 0 && spacedTime < 0 || !q.reserveWrite(now)) {
+		return nil, 0
+	}
+	if list.dropFirst(); isOverdue {
+		dueCount = list.getLength()
 	}
 	return entry.connection, dueCount
 }

@@ -9,7 +9,7 @@ import (
 const (
 	// maxPingStrikes is the number of early pings that gRPC's keepalive protocol tolerates.
 	maxPingStrikes = 2
-	// maxDeferredSampleBytes is the traffic above which a bandwidth ping is answered at once.
+	// maxDeferredSampleBytes is the traffic after which a bandwidth ping is answered.
 	maxDeferredSampleBytes = 16 << 10
 )
 
@@ -28,6 +28,7 @@ type pingState struct {
 	lastPingAt    time.Time
 	strikeCount   int
 	responseBytes int // since the client's last ping
+	sampleBytes   int // since the last answer to a bandwidth ping
 	// deferredSweeps is 0 unless a bandwidth ping is unanswered, and then counts sweeps from 1.
 	deferredSweeps int
 }
@@ -36,15 +37,17 @@ func (c *connection) handlePing(frame *http2.PingFrame) {
 	if frame.IsAck() {
 		if frame.Data == drainPing && c.phase == phaseAnnounced {
 			c.refuseNewCalls()
+		} else if frame.Data == probePing {
+			c.probe.recordAnswer()
 		}
 		return
 	}
 	pings, now := &c.pings, time.Now()
-	// grpc-go pings after every response on a quiet connection. The answer goes
-	// with the next response, which saves a packet and suppresses the next ping.
-	isDeferred := frame.Data == bandwidthPing && pings.deferredSweeps == 0 && pings.responseBytes < maxDeferredSampleBytes
-	if isDeferred {
+	// grpc-go pings after every response on a quiet connection. It sends no further ping
+	// before the answer, and a small sample cannot grow its window, so the answer waits for a large one.
+	if frame.Data == bandwidthPing && pings.deferredSweeps == 0 {
 		pings.deferredSweeps = 1
+		c.writePingAckIfSampleIsLarge()
 	} else {
 		c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
 	}
@@ -59,9 +62,20 @@ func (c *connection) handlePing(frame *http2.PingFrame) {
 	}
 }
 
+func (p *pingState) addResponseBytes(byteCount int) {
+	p.responseBytes += byteCount
+	p.sampleBytes += byteCount
+}
+
+func (c *connection) writePingAckIfSampleIsLarge() {
+	if c.pings.sampleBytes >= maxDeferredSampleBytes {
+		c.writeDeferredPingAck()
+	}
+}
+
 func (c *connection) writeDeferredPingAck() {
 	if c.pings.deferredSweeps > 0 && c.phase < phaseClosing {
-		c.pings.deferredSweeps = 0
+		c.pings.deferredSweeps, c.pings.sampleBytes = 0, 0
 		c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthPing[:])
 	}
 }

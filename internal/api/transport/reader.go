@@ -67,6 +67,9 @@ func (c *connection) ExpectInput() {
 	cacheline.PrefetchObject(c.client)
 	c.reader.table.prefetchEntries()
 	c.inputAge.Store(1)
+	if c.server.GetJoinDelay() > 0 {
+		c.socket.Control(delayAcknowledgement)
+	}
 }
 
 // PauseInput implements netpoll.Handler.

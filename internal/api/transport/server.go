@@ -93,6 +93,7 @@ type Server struct {
 	readSlots       readSlots
 	link            linkMonitor
 	load            loadMonitor
+	joining         joinController
 	tasks           sync.WaitGroup
 	// acceptsAt is nil, or the end of the last delay of DivertClient.
 	acceptsAt atomic.Pointer[time.Time]

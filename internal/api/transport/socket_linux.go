@@ -30,3 +30,9 @@ func readSendState(descriptor int) sendState {
 func setAcknowledgementTimeout(descriptor int, timeout time.Duration) {
 	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
+
+// delayAcknowledgement keeps the next read from sending an acknowledgement, which then has 40 ms to join other output.
+// The kernel clears the option whenever that time passes.
+func delayAcknowledgement(descriptor int) {
+	_ = unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+}

@@ -9,3 +9,5 @@ func readSendState(int) sendState { return sendState{} }
 
 // setAcknowledgementTimeout does nothing, because only Linux has TCP_USER_TIMEOUT.
 func setAcknowledgementTimeout(int, time.Duration) {}
+
+func delayAcknowledgement(int) {}

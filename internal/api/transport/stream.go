@@ -68,8 +68,13 @@ func (s *serverStream) SendMsg(message any) error {
 	if err != nil {
 		return err
 	}
+	joinable, canJoin := message.(JoinableMessage)
+	canJoin = canJoin && joinable.CanJoin()
 	conn.mutex.Lock()
-	conn.writeMessage(call, encoded)
+	startLength := conn.getOutputLength()
+	if conn.writeMessage(call, encoded); canJoin {
+		conn.markJoinable(startLength)
+	}
 	call.runAfterEncoding()
 	for call.getBacklogBytes() >= maxBacklogBytes && s.ctx.Err() == nil {
 		conn.unlockAndScheduleFlush()

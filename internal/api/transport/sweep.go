@@ -56,6 +56,7 @@ func (s *Server) runSweeps() {
 	for checkedAt := time.Now(); !s.hasStopped(); {
 		now := <-ticker.C
 		s.load.measureLoad(now, cputime.Read())
+		s.adjustJoinDelay(time.Now())
 		if interval := s.config.KeepaliveInterval; interval > 0 && now.Sub(checkedAt) >= interval/keepaliveCheckCount {
 			checkedAt = now
 			s.visitConnections((*connection).startSweeps)

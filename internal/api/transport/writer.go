@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -43,6 +44,10 @@ type writer struct {
 	isFlushing bool
 	// queuedPriority is that of the connection's entry in the flushQueue, which reads it without mutex.
 	queuedPriority atomic.Int32
+	// joinedAt is the time of its last entry with priorityJoined. The flushQueue's mutex guards it.
+	joinedAt time.Time
+	// joinableBytes is the part of output that may wait for the join delay.
+	joinableBytes int
 	// hasUrgentOutput is set if output holds a response that must not be spaced.
 	hasUrgentOutput bool
 	// isReading is set while the reader handles input, after which it flushes.
@@ -104,7 +109,7 @@ func (c *connection) writeHeaderBlock(streamID uint32, flags http2.Flags, block 
 	if c.needsTableSizeUpdate {
 		c.needsTableSizeUpdate, block = false, slices.Concat([]byte{emptyTableUpdate}, block)
 	}
-	c.pings.responseBytes += len(block)
+	c.pings.addResponseBytes(len(block))
 	frameType := http2.FrameHeaders
 	for len(block) > maxFrameBytes {
 		c.writeFrame(frameType, flags, streamID, block[:maxFrameBytes])
@@ -151,7 +156,7 @@ func (c *connection) writeMessage(call *Call, message outgoingMessage) {
 func (c *connection) writeDataHeader(call *Call, length int) {
 	c.sendWindow -= int64(length)
 	call.sendWindow -= int64(length)
-	c.pings.responseBytes += length
+	c.pings.addResponseBytes(length)
 	call.memory.movedBytes += length
 	c.dataFrameCount.Add(1)
 	c.writeFrameHeader(http2.FrameData, 0, call.id, length)
