@@ -119,6 +119,10 @@ func (c *collector) addDeletion(e entry, keys keyRange) bool {
 }
 
 func (c *collector) collectHistory(ctx context.Context, key historyKey) (err error) {
+	// Most resumed watchers have missed nothing, and need neither a slot nor memory to learn that.
+	if store := c.hub.store; store.IsKnownUnchanged([]byte(key.keys.start), []byte(key.keys.end), c.span.first, c.span.last) && c.span.first >= store.CompactedRevision() {
+		return nil
+	}
 	if c.page, c.hasRead, err = c.hub.loadHistoryPage(ctx, key, c.span); err != nil {
 		return err
 	}

@@ -90,6 +90,9 @@ func (s *stream) deliverRound(ctx context.Context) error {
 // then falls behind, whereas an error would make the client create all watchers of the stream again.
 func waitAfterFailedFetch(ctx context.Context, err error) (mustRepeat bool) {
 	const retryDelay = 10 * time.Millisecond
+	if remote, isRemote := errors.AsType[*mvcc.RemoteValuesError](err); isRemote && remote.Fetch() == nil {
+		return ctx.Err() == nil
+	}
 	return errors.Is(err, mvcc.ErrValueUnavailable) && scheduler.System{}.Sleep(ctx, retryDelay) == nil
 }
 

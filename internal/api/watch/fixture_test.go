@@ -46,6 +46,13 @@ func newFixtureWithStore(t testingT, options Options, storeOptions mvcc.Options)
 	return &fixture{t: t, store: store, hub: hub}
 }
 
+// restartHub empties the window, as a restart of the member does.
+func (f *fixture) restartHub() {
+	f.hub.Close()
+	f.hub = NewHub(f.store, f.hub.options)
+	f.t.Cleanup(f.hub.Close)
+}
+
 // write puts value, or deletes key if value is empty.
 type write struct{ key, value string }
 

@@ -54,6 +54,7 @@ func (s *stream) holdEvents(events mem.BufferSlice) (release func()) {
 func (h *Hub) readHistory(query mvcc.EventQuery, keys keyRange, options watcherOptions) (result mvcc.EventResult, events mem.BufferSlice, err error) {
 	h.historyReadCount.Add(1)
 	query.Key, query.End, query.WithPrevious = []byte(keys.start), []byte(keys.end), options.withPrevKV
+	query.ReportsRemoteValues = true // waitAfterFailedFetch waits for them, without the slot.
 	if result, err = h.store.ReadEvents(query); err != nil {
 		return result, nil, fmt.Errorf("read events from revision %d: %w", query.FromRevision, err)
 	}

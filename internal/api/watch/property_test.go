@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -252,13 +253,19 @@ func TestEventsOfLargeRevisionsAreOrdered(t *testing.T) {
 
 func checkEventOrder(t *testing.T, maxWholeBytes int) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := newFixture(t, Options{
+		// The limits of a deterministic store are so small that a few reads build its index of changes.
+		f := newFixtureWithStore(t, Options{
 			MaxWholeBytes: maxWholeBytes,
 			WindowBytes:   rapid.SampledFrom([]int{1, 10_000, 100_000, 1 << 30}).Draw(t, "windowBytes"),
 			ResponseBytes: rapid.SampledFrom([]int{1, 300, 1 << 20}).Draw(t, "responseBytes"),
-		})
+		}, mvcc.Options{Directory: "store", FS: vfs.NewMem(), CacheSize: 32 << 20, Deterministic: rapid.Bool().Draw(t, "isDeterministic")})
+		m := &model{fixture: f, latest: make(map[string]*mvccpb.KeyValue), revision: 1}
+		for range rapid.IntRange(0, 2).Draw(t, "batchCountBeforeRestart") {
+			m.applyBatch(t)
+		}
+		f.restartHub()
 		c := f.connect(Connection{FragmentBytes: 150, ProgressInterval: time.Millisecond})
-		m := &model{fixture: f, client: c, latest: make(map[string]*mvccpb.KeyValue), revision: 1}
+		m.client = c
 		m.createWatcher(t)
 		t.Repeat(map[string]func(*rapid.T){
 			"apply":    m.applyBatch,

@@ -2,109 +2,173 @@ package mvcc
 
 import (
 	"bytes"
-	"cmp"
+	"errors"
 	"slices"
 	"sort"
 	"sync"
-	"unsafe"
+	"sync/atomic"
 	"weak"
 )
 
-// changeIndex is a part of the event log in key order, without values. It shows with one search that a range has no event,
-// for which the store's index needs a step for each key. Many watchers ask that at once after a move or a restart.
+const (
+	// maxBuildsPerRead bounds the time of one read. maxSavedBuilds bounds the builds that past reads have paid for.
+	maxBuildsPerRead = 4
+	maxSavedBuilds   = 64
+	// logEntriesPerSeek is the number of entries of the event log that cost as much as the seek of one key.
+	logEntriesPerSeek = 32
+	// cacheBytesPerChangeIndexByte lets the index cover more revisions on a large member.
+	cacheBytesPerChangeIndexByte = 32
+)
+
+// changeIndex lets all readers of history share one scan of the event log. It tells which keys of a range have changed,
+// for which the store's index needs a step for each key that exists. Many watchers ask that at once after a restart or a move.
 //
-// It is immutable. Each event from firstRevision through lastRevision is in changes or belongs to one of deletions.
+// A block is built once reads without it have cost as much. The blocks are held weakly, so they take memory only while in use.
 type changeIndex struct {
-	firstRevision, lastRevision int64
-	keyBytes                    []byte
-	// changes is sorted by key and then by revision.
-	changes   []indexedChange
-	deletions deletionList
+	// savedSteps counts the steps of past reads that a block would have saved, less the cost of the builds.
+	savedSteps atomic.Int64
+	// buildMutex is held during a build. No reader waits for it, because a build may wait for a download.
+	buildMutex sync.Mutex
+
+	mutex  sync.Mutex
+	blocks weak.Pointer[changeBlockList]
+	// retainedBlocks keeps a deterministic store independent of the garbage collector.
+	retainedBlocks *changeBlockList
 }
 
-// indexedChange has no pointer, so that the garbage collector skips it.
-type indexedChange struct {
-	keyStart, keyEnd uint32
-	revision         int64
+// changeBlockList is immutable. Its blocks are disjoint and in revision order, and may leave gaps.
+type changeBlockList struct {
+	blocks []*changeBlock
+	size   int
 }
 
-func (x *changeIndex) getKey(change indexedChange) []byte {
-	return x.keyBytes[change.keyStart:change.keyEnd]
-}
-
-// buildChangeIndex returns nil if the events from firstRevision on would take more than maxBytes.
-func buildChangeIndex(r *reader, firstRevision int64, maxBytes int) (*changeIndex, error) {
-	x := &changeIndex{firstRevision: firstRevision, lastRevision: r.stats.Revision, deletions: r.deletions}
-	isTooLarge := false
-	err := scanLogFrom(r.source, eventID{revision: firstRevision}, x.lastRevision, func(entry *logEntry) (bool, error) {
-		keyStart := len(x.keyBytes)
-		x.keyBytes = append(x.keyBytes, entry.key...)
-		x.changes = append(x.changes, indexedChange{uint32(keyStart), uint32(len(x.keyBytes)), entry.current.revision()})
-		isTooLarge = len(x.keyBytes)+len(x.changes)*int(unsafe.Sizeof(indexedChange{})) > maxBytes
-		return !isTooLarge, nil
-	})
-	if err != nil || isTooLarge {
-		return nil, err
+// findBlock returns the index of the first block that ends at or after revision, and that block if it holds revision.
+func (l *changeBlockList) findBlock(revision int64) (int, *changeBlock) {
+	index := sort.Search(len(l.blocks), func(index int) bool { return l.blocks[index].lastRevision >= revision })
+	if index < len(l.blocks) && l.blocks[index].firstRevision <= revision {
+		return index, l.blocks[index]
 	}
-	slices.SortFunc(x.changes, func(a, b indexedChange) int {
-		return cmp.Or(bytes.Compare(x.getKey(a), x.getKey(b)), cmp.Compare(a.revision, b.revision))
-	})
-	return x, nil
+	return index, nil
 }
 
-func (x *changeIndex) coversRevisions(from, to int64) bool {
-	return x != nil && x.firstRevision <= from && to <= x.lastRevision
+// keySelection is what a changeIndex knows about a key range in the revisions of a read through lastRevision.
+type keySelection struct {
+	// lastRevision is 0 if the index knows nothing.
+	lastRevision int64
+	// keys is sorted, and includes the key of each event, unless isDense is set.
+	keys [][]byte
+	// isDense means that a scan of the event log is cheaper than a seek for each key.
+	isDense bool
 }
 
-// hasEvent requires coversRevisions. A deletion counts for all keys of its range.
-func (x *changeIndex) hasEvent(keys keyRange, from, to int64) bool {
-	start := sort.Search(len(x.changes), func(index int) bool { return bytes.Compare(x.getKey(x.changes[index]), keys.start) >= 0 })
-	for _, change := range x.changes[start:] {
-		if !keys.endsAfter(x.getKey(change)) {
+// selectKeys covers a prefix of the revisions [from, to], which r must hold. It ends with the block that completes about one page of events.
+func (x *changeIndex) selectKeys(r *reader, keys keyRange, from, to int64) (selection keySelection, err error) {
+	list, limits := x.getBlocks(), r.store.limits
+	for eventCount, buildCount := 0, 0; from <= to && eventCount < limits.maxSelectedEvents; {
+		_, block := list.findBlock(from)
+		if block == nil && buildCount < maxBuildsPerRead {
+			buildCount++
+			if list, err = x.addBlock(r, from); err != nil {
+				return keySelection{}, err
+			}
+			_, block = list.findBlock(from)
+		}
+		if block == nil || block.hasUnlistedEvents(keys, from, to) {
 			break
 		}
-		if from <= change.revision && change.revision <= to {
-			return true
+		last := min(to, block.lastRevision)
+		found, blockEventCount, isDense := block.appendKeys(selection.keys, keys, from, int(limits.minIndexSteps+(last-from)/logEntriesPerSeek))
+		if isDense && selection.lastRevision == 0 {
+			return keySelection{lastRevision: last, isDense: true}, nil
+		} else if isDense {
+			break
 		}
+		selection.keys, selection.lastRevision = found, last
+		eventCount, from = eventCount+blockEventCount, last+1
 	}
-	return len(x.deletions.selectOverlapping(keys, from, to)) > 0
+	slices.SortFunc(selection.keys, bytes.Compare)
+	selection.keys = slices.CompactFunc(selection.keys, bytes.Equal)
+	return selection, nil
 }
 
-// changeIndexCache builds a changeIndex once the reads that it would have saved have cost as much.
-// It refers to it weakly, so the index takes memory only while it is in use.
-type changeIndexCache struct {
-	// mutex is held during a build. Readers wait for that, because they would otherwise compete with it for the CPU.
-	mutex sync.Mutex
-	index weak.Pointer[changeIndex]
-	// retainedIndex keeps a deterministic store independent of the garbage collector.
-	retainedIndex *changeIndex
-	// stepCount sums the empty reads since the last build, and minRevision is their lowest start.
-	stepCount, minRevision int64
+// IsKnownUnchanged reports whether memory shows that no key of [key, end) has an event in the revisions [from, to].
+// It neither reads the disk nor waits, and ignores compaction.
+func (s *Store) IsKnownUnchanged(key, end []byte, from, to int64) bool {
+	list, keys := s.changeIndex.getBlocks(), newKeyRange(key, end)
+	for from <= to {
+		_, block := list.findBlock(from)
+		if block == nil || block.hasUnlistedEvents(keys, from, to) {
+			return false
+		}
+		if found, _, isDense := block.appendKeys(nil, keys, from, int(s.limits.minIndexSteps)); isDense || len(found) > 0 {
+			return false
+		}
+		from = block.lastRevision + 1
+	}
+	return true
 }
 
-func (c *changeIndexCache) getIndex() *changeIndex {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.index.Value()
+func (x *changeIndex) getBlocks() *changeBlockList {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if list := x.blocks.Value(); list != nil {
+		return list
+	}
+	return new(changeBlockList)
 }
 
-// recordEmptyRead counts a read from revision from that has found no event in stepCount steps.
-func (c *changeIndexCache) recordEmptyRead(r *reader, from, stepCount int64) error {
+// recordSteps counts the steps of a read that the index did not serve, apart from those that found an event.
+func (x *changeIndex) recordSteps(limits *limits, stepCount int64) {
+	if maxSteps := maxSavedBuilds * limits.changeBlockRevisions; x.savedSteps.Add(stepCount) > maxSteps {
+		x.savedSteps.Store(maxSteps)
+	}
+}
+
+// addBlock builds at most one block at or before revision, and returns the current list. The oldest blocks are
+// evicted first, so a reader that is far behind takes nothing from the others.
+func (x *changeIndex) addBlock(r *reader, revision int64) (*changeBlockList, error) {
 	limits := r.store.limits
-	minRevision := max(r.stats.CompactedRevision, r.stats.Revision-limits.maxChangeIndexRevisions)
-	// A read of a partial store may wait for a download, which must not delay other reads.
-	if from < minRevision || r.store.IsPartial() {
-		return nil
+	if x.savedSteps.Load() < limits.changeBlockRevisions || !x.buildMutex.TryLock() {
+		return x.getBlocks(), nil
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.minRevision = max(minRevision, min(from, cmp.Or(c.minRevision, from)))
-	if c.stepCount += stepCount; c.stepCount < limits.maxChangeIndexRevisions {
-		return nil
+	defer x.buildMutex.Unlock()
+	list, maxSize := x.getBlocks(), r.store.getMaxChangeIndexBytes()
+	index, block := list.findBlock(revision)
+	if block != nil || index == 0 && list.size+limits.maxChangeBlockBytes > maxSize {
+		return list, nil
 	}
-	index, err := buildChangeIndex(r, c.minRevision, limits.maxChangeIndexBytes)
-	if c.index, c.stepCount, c.minRevision = weak.Make(index), 0, 0; r.store.options.Deterministic {
-		c.retainedIndex = index
+	// Aligned blocks also serve the readers that start a little earlier.
+	alignedRevision := revision - revision%limits.changeBlockRevisions
+	first, last := max(alignedRevision, r.stats.CompactedRevision), min(alignedRevision+limits.changeBlockRevisions-1, r.stats.Revision)
+	if index > 0 {
+		first = max(first, list.blocks[index-1].lastRevision+1)
 	}
-	return err
+	if index < len(list.blocks) {
+		last = min(last, list.blocks[index].firstRevision-1)
+	}
+	x.savedSteps.Add(-limits.changeBlockRevisions)
+	block, err := buildChangeBlock(r, first, last)
+	if errors.Is(err, ErrValueUnavailable) {
+		return list, nil // The store's index is local, so the read can do without the block.
+	} else if err != nil {
+		return nil, err
+	}
+	list = &changeBlockList{slices.Insert(slices.Clone(list.blocks), index, block), list.size + block.getSize()}
+	for list.size > maxSize {
+		list.size -= list.blocks[0].getSize()
+		list.blocks = slices.Delete(list.blocks, 0, 1)
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.blocks = weak.Make(list); r.store.options.Deterministic {
+		x.retainedBlocks = list
+	}
+	return list, nil
+}
+
+func (s *Store) getMaxChangeIndexBytes() int {
+	if s.options.Deterministic {
+		return s.limits.minChangeIndexBytes
+	}
+	return max(s.limits.minChangeIndexBytes, int(s.options.CacheSize/cacheBytesPerChangeIndexByte))
 }

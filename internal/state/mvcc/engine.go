@@ -64,9 +64,13 @@ type limits struct {
 	minIndexSteps, maxIndexSteps int64
 	// maxLogEntries bounds ReadEvents' scan of the event log.
 	maxLogEntries int
-	// maxChangeIndexRevisions and maxChangeIndexBytes bound a changeIndex.
-	maxChangeIndexRevisions int64
-	maxChangeIndexBytes     int
+	// changeBlockRevisions and maxChangeBlockBytes bound a changeBlock, and minChangeIndexBytes all of them on a small member.
+	changeBlockRevisions                     int64
+	maxChangeBlockBytes, minChangeIndexBytes int
+	// maxSelectedEvents is the number of events from which a read takes no further changeBlock.
+	maxSelectedEvents int
+	// firstSeekSteps is the number of steps through the index that cost as much as opening and positioning an iterator.
+	firstSeekSteps int64
 	// preloadStepKeys is the number of heads that preloadHeads reads with one iterator.
 	preloadStepKeys int
 	// hashTaskBuckets is the number of buckets in one task of HashKV.
@@ -84,7 +88,7 @@ var productionLimits = limits{
 	bucketWeight: 256, trackedLeaseKeys: 4096, scanWeight: 16 << 10, maxUnsavedEvents: 256 << 10, collectionEntries: 4096, minSortedRows: 256, mergedFlushCount: 8,
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
 	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64, mergeStepBuckets: 256, blobMergeDepth: 256,
-	maxChangeIndexRevisions: 256 << 10, maxChangeIndexBytes: 16 << 20,
+	changeBlockRevisions: 16 << 10, maxChangeBlockBytes: 2 << 20, minChangeIndexBytes: 16 << 20, maxSelectedEvents: 512, firstSeekSteps: 128,
 }
 
 var deterministicLimits = limits{
@@ -92,7 +96,7 @@ var deterministicLimits = limits{
 	bucketWeight: 4, trackedLeaseKeys: 3, scanWeight: 4, maxUnsavedEvents: 64, collectionEntries: 4, minSortedRows: 4, mergedFlushCount: 4,
 	minIndexSteps: 4, maxIndexSteps: 64, maxLogEntries: 64, fileBufferBytes: 256,
 	preloadStepKeys: 16, hashTaskBuckets: 2, maxMetadataBytes: 512 << 20, maxSkippedKeys: 3, mergeStepBuckets: 8, blobMergeDepth: 8,
-	maxChangeIndexRevisions: 16, maxChangeIndexBytes: 2 << 10,
+	changeBlockRevisions: 8, maxChangeBlockBytes: 256, minChangeIndexBytes: 2 << 10, maxSelectedEvents: 16, firstSeekSteps: 8,
 }
 
 // getCompactionConcurrency leaves half of the processors to requests, because a compaction keeps one until the

@@ -2,13 +2,18 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
-// eventOverhead approximates the encoded size of an event beside keys and values.
-const eventOverhead = 32
+const (
+	// eventOverhead approximates the encoded size of an event beside keys and values.
+	eventOverhead = 32
+	// logEntriesPerIndexStep is the number of entries of the event log that cost as much as a step through the index.
+	logEntriesPerIndexStep = 4
+)
 
 // ReadEvents reads history. It returns ErrCompacted if query.FromRevision is
 // below the compacted revision. Its work is bounded, so a result may end before
@@ -25,19 +30,42 @@ func (s *Store) ReadEvents(query EventQuery) (EventResult, error) {
 	if query.ToRevision <= 0 || query.ToRevision > current.stats.Revision {
 		query.ToRevision = current.stats.Revision
 	}
-	events := eventReader{reader: &current.reader, query: query, rows: pointReader{source: current.source, blobs: s.blobs}}
+	for {
+		result, err := current.readEventsOnce(query)
+		remote, isRemote := errors.AsType[*RemoteValuesError](err)
+		if !isRemote || query.ReportsRemoteValues {
+			return result, s.fail(err)
+		}
+		if err := remote.Fetch(); err != nil {
+			return EventResult{}, err
+		}
+	}
+}
+
+// RemoteValuesError is the ErrValueUnavailable of a read that has started the fetches of its values, and has not waited for them.
+type RemoteValuesError struct{ list FetchList }
+
+func (e *RemoteValuesError) Error() string { return ErrValueUnavailable.Error() }
+func (e *RemoteValuesError) Unwrap() error { return ErrValueUnavailable }
+
+// Fetch returns nil once the values are local.
+func (e *RemoteValuesError) Fetch() error {
+	return e.list.store.fail(e.list.FetchValues(FetchForClient))
+}
+
+// readEventsOnce returns a RemoteValuesError instead of waiting for the values of a partial store.
+func (r *reader) readEventsOnce(query EventQuery) (EventResult, error) {
+	events := eventReader{reader: r, query: query, rows: pointReader{source: r.source, blobs: r.store.blobs}}
 	events.result.NextRevision = max(query.FromRevision, query.ToRevision+1)
-	index := s.changeIndexes.getIndex()
-	isIndexed := index.coversRevisions(query.FromRevision, query.ToRevision)
-	if isIndexed && !index.hasEvent(newKeyRange(query.Key, query.End), query.FromRevision, query.ToRevision) {
-		return events.result, nil
+	var remote FetchList
+	if r.store.IsPartial() {
+		events.rows.source = dryRunSource{r.source, &remote}
 	}
-	events.prefetchEvents()
-	if err = events.readEvents(); err == nil && !isIndexed && len(events.result.Events) == 0 {
-		err = s.changeIndexes.recordEmptyRead(&current.reader, query.FromRevision, events.stepCount)
+	if err := events.readEvents(); err != nil {
+		return EventResult{}, err
 	}
-	if err != nil {
-		return EventResult{}, s.fail(err)
+	if remote.Len() > 0 {
+		return EventResult{}, &RemoteValuesError{remote}
 	}
 	return events.result, nil
 }
@@ -49,8 +77,8 @@ type eventReader struct {
 	rows   pointReader
 	result EventResult
 	size   int
-	// stepCount counts the rows of the index and the entries of the log that were visited.
-	stepCount int64
+	// indexStepCount and logEntryCount count the visited rows and entries that were no event of the query.
+	indexStepCount, logEntryCount int64
 	// last is the cursor after the last event of result.
 	last EventCursor
 	// unread holds the range tombstones whose events belong in the result.
@@ -65,13 +93,24 @@ func (e *eventReader) readEvents() (err error) {
 	}
 	keys := newKeyRange(e.query.Key, e.query.End)
 	e.unread = e.deletions.selectOverlapping(keys, from, to)
-	if len(e.query.End) == 0 && len(e.unread) == 0 {
-		// Most resumed watches are on keys that have not changed.
-		if newest, err := e.store.loadHead(e.query.Key, true, nil); err != nil || newest.validFrom < from {
-			return err
+	selection, err := e.store.changeIndex.selectKeys(e.reader, keys, max(from, 1), to)
+	if err != nil {
+		return err
+	}
+	if selection.lastRevision > 0 {
+		e.query.ToRevision, e.result.NextRevision = selection.lastRevision, selection.lastRevision+1
+	} else {
+		defer func() {
+			e.store.changeIndex.recordSteps(e.store.limits, e.store.limits.firstSeekSteps+e.indexStepCount+e.logEntryCount/logEntriesPerIndexStep)
+		}()
+		if len(e.query.End) == 0 && len(e.unread) == 0 {
+			// Most resumed watches are on keys that have not changed.
+			if newest, err := e.store.loadHead(e.query.Key, true, nil); err != nil || newest.validFrom < from {
+				return err
+			}
 		}
 	}
-	changes, isComplete, err := e.findChangesInIndex(keys)
+	changes, isComplete, err := e.findChangesInIndex(keys, selection)
 	if err != nil {
 		return err
 	}
@@ -113,12 +152,12 @@ func (e *eventReader) readLog(keys keyRange) error {
 		if proceed, err := e.appendDeletionsBefore(eventID{entry.current.revision(), entry.current.subrevision()}); err != nil || !proceed {
 			return false, err
 		}
-		e.stepCount++
 		if remainingEntries--; remainingEntries < 0 && entry.current.subrevision() == 0 {
 			e.result.NextRevision = entry.current.revision()
 			return false, nil
 		}
 		if !keys.contains(entry.key) {
+			e.logEntryCount++
 			return true, nil
 		}
 		change, err := entry.current.decode()
@@ -129,36 +168,75 @@ func (e *eventReader) readLog(keys keyRange) error {
 	})
 }
 
-// findChangesInIndex finds the changes to a narrow range without reading the
-// event log. It gives up when the log is likely to be cheaper.
-func (e *eventReader) findChangesInIndex(keys keyRange) (changes []keyVersion, isComplete bool, err error) {
+// findChangesInIndex finds the changes to a narrow range, or to the keys of selection,
+// without reading the event log. It gives up when the log is likely to be cheaper.
+func (e *eventReader) findChangesInIndex(keys keyRange, selection keySelection) (changes []keyVersion, isComplete bool, err error) {
 	from, to := e.query.FromRevision, e.query.ToRevision
 	limits := e.store.limits
-	// A step through the index costs several times as much as a log entry.
-	budget := min(limits.minIndexSteps+(to-from)/4, limits.maxIndexSteps)
-	if inner, found := findWholeBuckets(e.counts, keys); found && e.counts.sumBuckets(inner).count > budget {
+	budget := min(limits.minIndexSteps+(to-from)/logEntriesPerIndexStep, limits.maxIndexSteps)
+	switch {
+	case selection.isDense:
 		return nil, false, nil
+	case selection.lastRevision > 0:
+		changes, err = e.listVersions(selection.keys, &budget)
+	case len(e.query.End) == 0:
+		changes, err = e.listVersions([][]byte{e.query.Key}, &budget)
+	default:
+		if inner, found := findWholeBuckets(e.counts, keys); found && e.counts.sumBuckets(inner).count > budget {
+			return nil, false, nil
+		}
+		changes, err = e.scanChanges(keys, &budget)
 	}
+	if err != nil || budget < 0 {
+		return nil, false, err
+	}
+	slices.SortFunc(changes, func(a, b keyVersion) int { return a.getEventID().compare(b.getEventID()) })
+	return changes, true, nil
+}
+
+// scanChanges returns the rows of keys in the query's revisions. It stops once budget is negative.
+func (e *eventReader) scanChanges(keys keyRange, budget *int64) (changes []keyVersion, err error) {
 	err = scanRows(e.source, keys, func(cursor *indexCursor) (bool, error) {
-		budget--
-		e.stepCount++
+		*budget--
 		switch revision := cursor.header.revision(); {
-		case budget < 0:
+		case *budget < 0:
 			return false, nil
-		case revision > to:
-			return cursor.seekRevision(to), nil
-		case revision < from:
+		case revision > e.query.ToRevision:
+			return cursor.seekRevision(e.query.ToRevision), nil
+		case revision < e.query.FromRevision:
+			e.indexStepCount++
 			return cursor.iterator.NextPrefix(), nil
 		}
 		change, err := cursor.readVersion()
 		changes = append(changes, keyVersion{decodeKey(cursor.prefix), change})
 		return cursor.iterator.Next(), err
 	})
-	if err != nil || budget < 0 {
-		return nil, false, err
+	return changes, err
+}
+
+// listVersions is scanChanges for single keys, whose seeks the Bloom filters keep out of most levels.
+func (e *eventReader) listVersions(keys [][]byte, budget *int64) (changes []keyVersion, err error) {
+	cursor := &e.rows.cursor
+	for _, key := range keys {
+		change, err := e.rows.findVersion(key, e.query.ToRevision, true)
+		for key = bytes.Clone(key); err == nil && change.revision >= max(e.query.FromRevision, 1); {
+			if *budget--; *budget < 0 {
+				return nil, nil
+			}
+			changes = append(changes, keyVersion{key, change})
+			if !cursor.iterator.Next() { // The seek has limited the iterator to the rows of key.
+				err = cursor.iterator.Error()
+				break
+			}
+			if err = cursor.parseRow(); err == nil {
+				change, err = cursor.readVersion()
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	slices.SortFunc(changes, func(a, b keyVersion) int { return a.getEventID().compare(b.getEventID()) })
-	return changes, true, nil
+	return changes, nil
 }
 
 // appendEvent returns false if the change belongs to the next page.

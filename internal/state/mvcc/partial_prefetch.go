@@ -22,8 +22,12 @@ const (
 	maxWriterLogReadAheadBytes = 32 << 20
 )
 
-// dryRunSource makes a read start the fetches of its remote values, and use zeros in their place. Its result must be discarded.
-type dryRunSource struct{ rowSource }
+// dryRunSource makes a read start the fetches of its remote values, and use zeros in their place.
+// Its result must be discarded if it has added to remote.
+type dryRunSource struct {
+	rowSource
+	remote *FetchList
+}
 
 // fetchValue makes the value of v, the version of the current row, local.
 func (c *indexCursor) fetchValue(blobs *blobReader, v *version) error {
@@ -33,7 +37,8 @@ func (c *indexCursor) fetchValue(blobs *blobReader, v *version) error {
 	}
 	partial, priority := blobs.store.options.Partial, getFetchPriority(c.source)
 	partial.StartFetch(extent, priority)
-	if _, isDryRun := c.source.(dryRunSource); isDryRun {
+	if source, isDryRun := c.source.(dryRunSource); isDryRun {
+		source.remote.addExtent(blobs.store, extent)
 		v.value = make([]byte, v.valueSize)
 		return nil
 	}
@@ -203,14 +208,6 @@ func (s *Store) prefetchPrevious(events []Event) {
 		for index := range events {
 			s.blobs.startFetch(events[index].previous.location, FetchForClient)
 		}
-	}
-}
-
-// prefetchEvents starts the fetches for e.readEvents.
-func (e eventReader) prefetchEvents() {
-	if e.store.IsPartial() {
-		e.rows.source = dryRunSource{e.source}
-		_ = e.readEvents() // The real read meets the error again.
 	}
 }
 

@@ -407,6 +407,9 @@ func checkEvents(t *rapid.T, store *Store, expected *model) {
 		}
 	}
 	require.Equal(t, expectedLines, readSplitEvents(t, store, query))
+	if store.IsKnownUnchanged(query.Key, query.End, query.FromRevision, query.ToRevision) {
+		require.Empty(t, expectedLines)
+	}
 	for query.FromRevision <= query.ToRevision {
 		result, err := store.ReadEvents(query)
 		require.NoError(t, err)

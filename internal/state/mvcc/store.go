@@ -30,7 +30,7 @@ type Store struct {
 	lastInsertion atomic.Pointer[insertion]
 	openSnapshots sync.WaitGroup
 	historicTrees historicTrees
-	changeIndexes changeIndexCache
+	changeIndex   changeIndex
 	// hashSlot holds an element while HashKV runs.
 	hashSlot chan struct{}
 

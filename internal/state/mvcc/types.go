@@ -153,6 +153,8 @@ type EventQuery struct {
 	After *EventCursor
 	// WithPrevious fills PrevKv, except in events at the compacted revision.
 	WithPrevious bool
+	// ReportsRemoteValues makes a partial store return a RemoteValuesError instead of waiting for values.
+	ReportsRemoteValues bool
 }
 
 // EventResult holds every selected event below NextRevision, in order.
