@@ -29,6 +29,8 @@ type applyWindow struct {
 	isClosed atomic.Bool
 
 	// The remaining fields belong to the caller of adjustSize.
+	// allowsBulkDelay is set while heavy writers are the only callers, and isPaced while applyPacer limits them too.
+	allowsBulkDelay, isPaced          bool
 	adjustedAt                        time.Time
 	finishedAtAdjustment              int64
 	aboveThresholdDuration, unusedFor time.Duration
@@ -65,6 +67,9 @@ func (w *applyWindow) adjustSize(now time.Time, delay queueDelay, hasWaiters boo
 	elapsed, finishedCost := now.Sub(w.adjustedAt), w.finishedCost.Load()
 	throughput = float64(finishedCost-w.finishedAtAdjustment) / elapsed.Seconds()
 	w.adjustedAt, w.finishedAtAdjustment = now, finishedCost
+	if w.allowsBulkDelay {
+		delay.threshold = maxBulkApplyDelay
+	}
 	// One long pause is not overload, so an interval counts for half the period at most.
 	switch elapsed = min(elapsed, overloadPeriod/2); {
 	case delay.isExcessive():
@@ -77,7 +82,7 @@ func (w *applyWindow) adjustSize(now time.Time, delay queueDelay, hasWaiters boo
 	w.isClosed.Store(delay.age > maxBottleneckDelay)
 	size := float64(w.size.Load())
 	switch {
-	case w.unusedFor >= recoveryPeriod:
+	case w.unusedFor >= recoveryPeriod || w.isPaced && !delay.isExcessive():
 		w.size.Store(math.MaxInt64)
 	case !w.isLimited() && w.aboveThresholdDuration <= overloadPeriod: // A pause of apply needs no limit.
 	case w.isLimited() && w.isClosed.Load(): // What is in flight drains, and says nothing about the capacity.

@@ -54,7 +54,7 @@ type receivedReport struct {
 	writerReport
 	receivedAt time.Time
 	// waits follow each report that has clients. They are nil if the peer runs release 0.4.
-	waits writerWaits
+	waits *writerWaits
 }
 
 // clusterWriters knows the heavy writers of all members. It is safe for concurrent use.
@@ -82,7 +82,7 @@ func (c *clusterWriters) receiveReport(now time.Time, memberID uint64, payload [
 	last, found := c.reports[memberID]
 	if report, err := decodeWriterReport(payload); err == nil {
 		c.reports[memberID] = receivedReport{report, now, last.waits}
-	} else if waits, isValid := decodeWriterWaits(payload); isValid && found {
+	} else if waits := decodeWriterWaits(payload); waits != nil && found {
 		c.reports[memberID] = receivedReport{last.writerReport, last.receivedAt, waits}
 	}
 }
@@ -108,7 +108,8 @@ func (c *clusterWriters) getSpread(client Client) int64 {
 // clusterView sums up the current reports.
 type clusterView struct {
 	ownClients []uint64
-	ownWaits   writerWaits
+	// sharedWaits has this member's, and then those of the peers that have one of ownClients too.
+	sharedWaits []*writerWaits
 	// hasLightCallers describes the peers, and pressure is the highest of those that have any.
 	hasLightCallers bool
 	pressure        float64
@@ -121,33 +122,33 @@ type clusterView struct {
 	ownWeight, limitedWeight, limitedRate float64
 }
 
-func (c *clusterWriters) getView(now time.Time, ownWaits writerWaits) (view clusterView) {
+func (c *clusterWriters) getView(now time.Time, ownWaits *writerWaits) (view clusterView) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	maps.DeleteFunc(c.reports, func(_ uint64, report receivedReport) bool { return now.Sub(report.receivedAt) > reportLifetime })
 	maps.DeleteFunc(c.ownClients, func(_ uint64, seenAt time.Time) bool { return now.Sub(seenAt) > clientLifetime })
 	view.ownClients, c.adjustedAt, c.spreads = slices.Collect(maps.Keys(c.ownClients)), now, map[uint64]int64{}
-	view.ownWaits = ownWaits
+	view.sharedWaits = []*writerWaits{ownWaits}
 	// Members that divided a share in different ways would raise each other's rates.
 	areWaitsKnown := true
 	for _, report := range c.reports {
 		areWaitsKnown = areWaitsKnown && (report.waits != nil || len(report.clients) == 0)
 	}
-	getClientWeight := func(waits writerWaits, client uint64) float64 {
+	getClientWeight := func(waits *writerWaits, client uint64) float64 {
 		if !areWaitsKnown {
 			return 1
 		}
 		return waits.getWeight(client)
 	}
 	totalWeights := map[uint64]float64{}
-	countClients := func(clients []uint64, waits writerWaits) {
+	countClients := func(clients []uint64, waits *writerWaits) {
 		view.writerCount += min(len(clients), 1)
 		for _, client := range clients {
 			c.spreads[client]++
 			totalWeights[client] += getClientWeight(waits, client)
 		}
 	}
-	getWeight := func(clients []uint64, waits writerWaits) (weight float64) {
+	getWeight := func(clients []uint64, waits *writerWaits) (weight float64) {
 		for _, client := range clients {
 			weight += getClientWeight(waits, client) / totalWeights[client]
 		}
@@ -162,6 +163,12 @@ func (c *clusterWriters) getView(now time.Time, ownWaits writerWaits) (view clus
 		if view.peerThroughput += report.throughput; report.hasLightCallers {
 			view.hasLightCallers, view.pressure = true, max(view.pressure, report.pressure)
 		}
+		if report.waits != nil && report.waits.applyDelay > maxPacedApplyDelay {
+			continue
+		}
+		if report.waits != nil && slices.ContainsFunc(report.clients, c.isOwnClient) {
+			view.sharedWaits = append(view.sharedWaits, report.waits)
+		}
 		if report.isLimiting {
 			view.isPeerLimiting, view.limitedWeight, view.limitedRate = true, view.limitedWeight+getWeight(report.clients, report.waits), view.limitedRate+report.rate
 		}
@@ -172,6 +179,12 @@ func (c *clusterWriters) getView(now time.Time, ownWaits writerWaits) (view clus
 	}
 	view.hasUnequalSpreads = now.Sub(c.equalAt) > clientLifetime
 	return view
+}
+
+// isOwnClient requires c.mutex.
+func (c *clusterWriters) isOwnClient(client uint64) bool {
+	_, found := c.ownClients[client]
+	return found
 }
 
 // equalizeRate moves this member's rate toward the one that gives every waiting client
@@ -190,7 +203,7 @@ func (v *clusterView) equalizeRate(rate float64, isLimiting bool) float64 {
 func (c *clusterWriters) publish(view clusterView, report writerReport) {
 	if report.clients = view.ownClients; c.broadcast != nil && (len(report.clients) > 0 || report.hasLightCallers && view.writerCount > 0) {
 		if c.broadcast(report.encode()); len(report.clients) > 0 {
-			c.broadcast(view.ownWaits.encode(report.clients))
+			c.broadcast(view.sharedWaits[0].encode(report.clients))
 		}
 	}
 }

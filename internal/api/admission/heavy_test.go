@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -30,13 +31,22 @@ type clusterModel struct {
 	// measurementNoise is the range of a random error in each member's measure of a commit.
 	measurementNoise time.Duration
 	// storeDelay is added to the latency of each PUT.
-	storeDelay                time.Duration
+	storeDelay time.Duration
+	// maxEntryWrites, unless 0, bounds the calls in one entry.
+	maxEntryWrites int
+	// appliers has one element for each member.
+	appliers                  []*applierModel
 	open                      []*modelWrite
 	entries                   []*modelEntry
-	appliedAt                 time.Time
 	committedCount, stepCount int
-	progress                  ApplyProgress
 	reportCount               int
+}
+
+// applierModel is one member's apply.
+type applierModel struct {
+	capacity  int
+	appliedAt time.Time
+	progress  ApplyProgress
 }
 
 // connectionAllocator keeps the random seed of the classifier from changing a test's result.
@@ -80,7 +90,7 @@ type writerModel struct {
 }
 
 func newClusterModel(memberCount int) *clusterModel {
-	m := &clusterModel{now: modelStartTime, random: rand.New(rand.NewPCG(5, 6)), progress: ApplyProgress{MemberCount: memberCount}}
+	m := &clusterModel{now: modelStartTime, random: rand.New(rand.NewPCG(5, 6))}
 	for index := range memberCount {
 		config := newTestConfig(1)
 		config.Broadcast = func(payload []byte) {
@@ -92,6 +102,7 @@ func newClusterModel(memberCount int) *clusterModel {
 			}
 		}
 		m.members = append(m.members, newController(config, m.now))
+		m.appliers = append(m.appliers, &applierModel{capacity: applyCapacity, progress: ApplyProgress{MemberCount: memberCount}})
 	}
 	return m
 }
@@ -122,9 +133,9 @@ func (m *clusterModel) run(duration time.Duration) {
 		}
 		m.now, m.stepCount = m.now.Add(modelStep), m.stepCount+1
 		m.advanceLog()
-		for _, member := range m.members {
+		for index, member := range m.members {
 			if member.dispatch(m.now); m.stepCount%int(probeInterval/modelStep) == 0 {
-				member.regulator.observe(m.now, sample{apply: m.progress})
+				member.regulator.observe(m.now, sample{apply: m.appliers[index].progress})
 			}
 		}
 	}
@@ -149,40 +160,45 @@ func (m *clusterModel) sendWrite(w *writerModel) {
 func (m *clusterModel) advanceLog() {
 	if m.stepCount%int(positionInterval/modelStep) == 0 {
 		latency := 20*time.Millisecond + time.Duration(m.random.ExpFloat64()*float64(10*time.Millisecond)) + m.storeDelay
-		m.entries, m.open = append(m.entries, &modelEntry{m.open, m.now, m.now.Add(latency)}), nil
+		count := min(len(m.open), cmp.Or(m.maxEntryWrites, math.MaxInt))
+		m.entries, m.open = append(m.entries, &modelEntry{m.open[:count], m.now, m.now.Add(latency)}), m.open[count:]
 	}
 	for ; m.committedCount < len(m.entries) && !m.entries[m.committedCount].committedAt.After(m.now); m.committedCount++ {
 		m.entries[m.committedCount].committedAt = m.now
-		m.progress.CommittedPosition++
 	}
-	for m.committedCount > 0 {
-		entry, putCount := m.entries[0], 0
-		for _, write := range entry.writes {
-			putCount += write.writer.putCount
+	for hasApplied := true; hasApplied; {
+		hasApplied = false
+		for index, member := range m.members {
+			hasApplied = m.applyNextEntry(member, m.appliers[index]) || hasApplied
 		}
-		end := slices.MaxFunc([]time.Time{m.appliedAt, entry.committedAt}, time.Time.Compare).Add(time.Duration(putCount) * time.Second / applyCapacity)
-		if end.After(m.now) {
-			return
-		}
-		m.appliedAt, m.entries, m.committedCount = end, m.entries[1:], m.committedCount-1
-		m.finishEntry(entry)
 	}
 }
 
-func (m *clusterModel) finishEntry(entry *modelEntry) {
-	m.progress.AppliedPosition++
-	proposers := map[*Controller]struct{}{}
+func (m *clusterModel) applyNextEntry(member *Controller, a *applierModel) (hasApplied bool) {
+	if a.progress.CommittedPosition = uint64(m.committedCount); a.progress.AppliedPosition == a.progress.CommittedPosition {
+		return false
+	}
+	entry, putCount := m.entries[a.progress.AppliedPosition], 0
+	for _, write := range entry.writes {
+		putCount += write.writer.putCount
+	}
+	end := slices.MaxFunc([]time.Time{a.appliedAt, entry.committedAt}, time.Time.Compare).Add(time.Duration(putCount) * time.Second / time.Duration(a.capacity))
+	if end.After(m.now) {
+		return false
+	}
+	a.appliedAt, a.progress.AppliedPosition = end, a.progress.AppliedPosition+1
+	hasProposed := false
 	for _, write := range entry.writes {
 		w := write.writer
-		w.member.FinishWrite(w.getApplyCost())
-		w.inFlightCount, w.latencies = w.inFlightCount-1, append(w.latencies, m.now.Sub(write.sentAt))
-		m.progress.Cost, proposers[w.member] = m.progress.Cost+w.getApplyCost(), struct{}{}
-	}
-	for _, member := range m.members {
-		if _, hasProposed := proposers[member]; hasProposed {
-			member.RecordCommit(m.now.Sub(entry.proposedAt) + time.Duration((m.random.Float64()-0.5)*float64(m.measurementNoise)))
+		if a.progress.Cost += w.getApplyCost(); w.member == member {
+			member.FinishWrite(w.getApplyCost())
+			w.inFlightCount, w.latencies, hasProposed = w.inFlightCount-1, append(w.latencies, m.now.Sub(write.sentAt)), true
 		}
 	}
+	if hasProposed {
+		member.RecordCommit(m.now.Sub(entry.proposedAt) + time.Duration((m.random.Float64()-0.5)*float64(m.measurementNoise)))
+	}
+	return true
 }
 
 func countPuts(writers ...*writerModel) (count float64) {
@@ -406,7 +422,7 @@ func TestManyLightClientsAreNotHeavyAndTakeNoMemory(t *testing.T) {
 		c.Classify(Caller{Client: Client{User: fmt.Sprint(index)}}, &Demand{HeavyWrites: GetWriteCost(1, 1<<20)})
 	}
 	require.Len(t, c.cluster.ownClients, maxReportedClients)
-	require.Empty(t, c.cluster.getView(time.Now().Add(2*clientLifetime), nil).ownClients)
+	require.Empty(t, c.cluster.getView(time.Now().Add(2*clientLifetime), &writerWaits{}).ownClients)
 }
 
 func TestScansTakeTurnsByClient(t *testing.T) {

@@ -43,6 +43,8 @@ type heavyLoad struct {
 	needsLimit bool
 	// isSustainable is set if the member can keep up the present throughput.
 	isSustainable bool
+	// isPacing is set if pressure is that of applyPacer, and so no harm to light callers.
+	isPacing bool
 }
 
 // heavyRate chooses the rate of such a gate. It starts low and rises until the
@@ -55,6 +57,8 @@ type heavyRate struct {
 	// isLimiting is set if a call has waited since the last adjustment.
 	isLimiting   bool
 	meanPressure float64
+	// isPacing is that of the last heavyLoad.
+	isPacing bool
 	// usualRate is the throughput of the last seconds in which nobody waited.
 	usualRate       float64
 	guaranteedUntil time.Time
@@ -96,6 +100,8 @@ func (h *heavyRate) adjust(load heavyLoad) {
 	h.meanPressure += meanPressureShare * (min(max(load.pressure, -1/meanPressureShare), 1/meanPressureShare) - h.meanPressure)
 	h.recentThroughput = max(h.throughput, recentThroughputDecay*h.recentThroughput)
 	h.followUsualRate(load.isSustainable)
+	wasPacing := h.isPacing
+	h.isPacing = load.isPacing
 	switch {
 	case !h.isActive():
 		h.rate = h.startRate
@@ -103,7 +109,9 @@ func (h *heavyRate) adjust(load heavyLoad) {
 	case !load.needsLimit && h.measuredAt.Sub(h.activeSince) >= reportDelay:
 		h.rate = math.Inf(1)
 		return
-	case math.IsInf(h.rate, 1): // The throughput without a limit says nothing about what light callers can bear.
+	case math.IsInf(h.rate, 1) && load.isPacing:
+		h.rate = max(h.startRate, h.recentThroughput)
+	case math.IsInf(h.rate, 1) || wasPacing && !load.isPacing: // The throughput without a limit says nothing about what light callers can bear.
 		h.rate = max(h.startRate, usualRateMargin*h.usualRate)
 	case load.pressure > 1 && h.meanPressure > 1:
 		h.rate = min(h.rate, h.recentThroughput)

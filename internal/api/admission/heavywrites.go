@@ -66,6 +66,7 @@ type writeRegulator struct {
 	reads     *heavyRate
 	latencies *commitLatencies
 	cluster   *clusterWriters
+	pacer     applyPacer
 	// baseline and recentLatency are in seconds.
 	baseline, recentLatency float64
 	baselineCount           int
@@ -79,7 +80,7 @@ type writeRegulator struct {
 
 func (r *writeRegulator) adjustRate(now time.Time, applyDelay time.Duration, hasLightCallers bool) {
 	r.measure(now)
-	view := r.cluster.getView(now, measureWriterWaits(r.gate, now))
+	view := r.cluster.getView(now, measureWriterWaits(r.gates, now, applyDelay))
 	hasBacklog := applyDelay > maxApplyDelay || r.gates[Apply].waitingCount.Load()+r.gates[LogSpace].waitingCount.Load() > 0
 	// A negative excess counts too, or the variance of the store's latency would look like a pressure.
 	excess := r.measureExcess(view, hasBacklog)
@@ -91,21 +92,32 @@ func (r *writeRegulator) adjustRate(now time.Time, applyDelay time.Duration, has
 	// The highest of several noisy values is high by chance, so a peer counts only where it is clearly worse off.
 	load := heavyLoad{pressure: r.ownPressure + max(view.pressure-max(r.reportedPressure, 0)-peerPressureMargin, 0), needsLimit: true}
 	load.isSustainable = !hasBacklog && r.recentLatency < cmp.Or(2*r.baseline, maxSustainedLatency.Seconds())
-	if !hasLightCallers && !view.hasLightCallers {
+	applyPressure, isApplyUneven := r.pacer.measureLoad(now, &view, r.isLimiting || view.isPeerLimiting)
+	switch {
+	case hasLightCallers || view.hasLightCallers:
+	case view.hasUnequalSpreads:
 		// The other gates divide only this member's part. This one must stay the narrowest to make up for a client that has several.
-		load.pressure, load.needsLimit = excess/max(2*allowedLatencyShare*r.baseline, maxApplyDelay.Seconds()), view.hasUnequalSpreads
+		load.pressure = excess / max(2*allowedLatencyShare*r.baseline, maxApplyDelay.Seconds())
+	default:
+		load.pressure, load.needsLimit, load.isPacing = applyPressure, isApplyUneven, true
 	}
-	if !load.needsLimit || !r.isActive() {
+	window := &r.gates[Apply].window
+	window.allowsBulkDelay, window.isPaced = load.isPacing && r.isActive(), load.isPacing && load.needsLimit
+	followsLatency := load.needsLimit && !load.isPacing
+	if !followsLatency || !r.isActive() {
 		r.unlimitedAt = now
 	}
 	needsBaseline := r.baselineCount < minBaselineCount && r.isActive() && now.Sub(r.unlimitedAt) < baselineTimeout
 	if r.adjust(load); r.suspendedRate == 0 {
 		r.rate = view.equalizeRate(r.rate, r.isLimiting)
 	}
+	if minRate := r.pacer.measureMinRate(r.throughput + view.peerThroughput); load.isPacing {
+		r.rate = max(r.rate, minRate/float64(max(view.writerCount, 1)))
+	}
 	if load.needsLimit && now.Sub(r.activeSince) <= 2*reportDelay { // A client that starts on all members at once must not get startRate on each.
 		r.rate = min(r.rate, 2*r.startRate/float64(max(view.writerCount, 1)))
 	}
-	r.setSuspended(load.needsLimit && (r.isBaselineDue() || needsBaseline))
+	r.setSuspended(followsLatency && (r.isBaselineDue() || needsBaseline))
 	r.setGateRate(max(view.writerCount, 1))
 	r.cluster.publish(view, writerReport{hasLightCallers: hasLightCallers, pressure: r.reportedPressure, isLimiting: r.isLimiting, rate: max(r.rate, r.suspendedRate), throughput: r.throughput})
 }

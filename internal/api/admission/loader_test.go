@@ -85,7 +85,7 @@ func TestShareIsDividedEquallyUntilAllWritersReportWaits(t *testing.T) {
 	now, client := time.Now(), Client{User: "bulk"}
 	c, clients := newClusterWriters(nil, now), []uint64{client.getHash()}
 	c.addClient(client)
-	ownWaits, peerWaits := writerWaits{clients[0]: 5 * baseWait}, writerWaits{}.encode(clients)
+	ownWaits, peerWaits := &writerWaits{clients: map[uint64]time.Duration{clients[0]: 5 * baseWait}}, new(writerWaits).encode(clients)
 	_, err := decodeWriterReport(peerWaits)
 	require.Error(t, err, "release 0.4 must ignore the waits")
 	for memberID, expectedWeight := range []float64{1.0 / 3, 6.0 / 8} {
@@ -98,12 +98,14 @@ func TestShareIsDividedEquallyUntilAllWritersReportWaits(t *testing.T) {
 }
 
 func FuzzWriterWaits(f *testing.F) {
-	f.Add(writerWaits{1: time.Second}.encode([]uint64{1, 2}))
+	f.Add((&writerWaits{map[uint64]time.Duration{1: time.Second}, time.Second, time.Minute}).encode([]uint64{1, 2}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		waits, _ := decodeWriterWaits(payload)
-		require.LessOrEqual(t, len(waits), maxReportedClients)
-		for client := range waits {
-			require.Positive(t, waits.getWeight(client))
+		if waits := decodeWriterWaits(payload); waits != nil {
+			require.LessOrEqual(t, len(waits.clients), maxReportedClients)
+			require.GreaterOrEqual(t, min(waits.applyDelay, waits.applyWait), time.Duration(0))
+			for client := range waits.clients {
+				require.Positive(t, waits.getWeight(client))
+			}
 		}
 	})
 }
