@@ -57,9 +57,10 @@ func generateBulkEntries(machine *Machine, putCount, valueSize int, order string
 			request, stream := &pb.TxnRequest{}, &streams[random.IntN(bulkStreamCount)]
 			for range min(bulkTxnPutCount, bulkEntryBytes/bulkEntryTxns/valueSize, putCount-count) {
 				number := uint64(count)
-				if order == "random" {
+				switch order {
+				case "random":
 					number = random.Uint64() >> 16
-				} else if order == "streams" {
+				case "streams":
 					if *stream%bulkStreamLength == 0 {
 						*stream = bulkStreamLength * (random.Uint64() >> 30)
 					}
