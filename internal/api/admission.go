@@ -48,7 +48,7 @@ func (s *Server) newAdmissionController() (*admission.Controller, error) {
 			progress := s.backend.GetApplyProgress()
 			return admission.ApplyProgress{
 				CommittedPosition: progress.CommittedPosition, AppliedPosition: progress.AppliedPosition,
-				Cost: admission.GetCost(int(progress.OperationCount), int(progress.ByteCount)), MemberCount: progress.MemberCount,
+				Cost: admission.GetCost(int(progress.OperationCount), int(progress.ByteCount)), ByteCount: progress.ByteCount, MemberCount: progress.MemberCount,
 			}
 		},
 	})
@@ -57,6 +57,7 @@ func (s *Server) newAdmissionController() (*admission.Controller, error) {
 // waitForAdmission blocks until the call of ctx has passed the gates of demand.
 func (s *Server) waitForAdmission(ctx context.Context, demand admission.Demand) error {
 	caller := s.getCaller(ctx)
+	caller.IsWrite = demand[admission.Apply] > 0
 	if s.admission.Classify(caller, &demand); s.admission.TryAdmit(&demand) {
 		return nil
 	}

@@ -130,6 +130,7 @@ func (c *asyncCall) passGates(demand admission.Demand, slot admission.Resource, 
 	}
 	c.slot = slot
 	caller := c.server.getCaller(c.Context)
+	caller.IsWrite = demand[admission.Apply] > 0
 	if c.server.admission.Classify(caller, &demand); c.server.admission.TryAdmit(&demand) {
 		c.runAdmitted(next, nil)
 		return

@@ -7,6 +7,8 @@ type ApplyProgress struct {
 	CommittedPosition, AppliedPosition uint64
 	// Cost is the total, by GetCost, of the applied writes of all members.
 	Cost int64
+	// ByteCount is the total of their bytes.
+	ByteCount int64
 	// MemberCount is the number of members that write to the log.
 	MemberCount int
 }

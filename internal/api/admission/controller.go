@@ -101,6 +101,8 @@ type Caller struct {
 	Client Client
 	// Connection is any comparable value that identifies the connection.
 	Connection any
+	// IsWrite marks a write, also if its Demand no longer has LogSpace.
+	IsWrite bool
 }
 
 // Config is the environment of a Controller.

@@ -15,14 +15,16 @@ const (
 // adjustEventRate keeps watch events from filling the link's queue, in which renewals and the log
 // would wait behind them. The events wait in the history instead. It follows adjustServingRate.
 func (r *regulator) adjustEventRate(now time.Time) {
-	g, delay := &r.gates[Events], queueDelay{r.linkQueue.age, maxBatchingDelay}
+	g, target := &r.gates[Events], maxBatchingDelay
 	if g.bucket.isLimited() {
-		delay.threshold = maxLinkDelay
+		target = maxLinkDelay
 	}
+	target, share := r.logPriority.limitLinkTarget(target)
+	delay := queueDelay{r.linkQueue.age, target}
 	r.events.record(now, g, delay)
 	throughput, _ := r.events.getThroughput()
 	servingThroughput, _ := r.serving.getThroughput()
 	r.eventCapacity.observe(throughput, delay.age > 2*maxBatchingDelay)
-	guaranteedRate := max(guaranteedShare*float64(r.eventCapacity), minEventShare*servingThroughput)
+	guaranteedRate := max(share*float64(r.eventCapacity), minEventShare*servingThroughput)
 	g.setRate(now, r.events.adjustRate(delay.threshold, overloadPeriod, guaranteedRate))
 }

@@ -38,9 +38,16 @@ type flow struct {
 	sheddingUntil time.Time
 }
 
-// getFlow returns the flow of the caller's connection.
-func (q *fairQueue) getFlow(caller Caller) *flow {
-	return q.root.getChild(caller.Client).getChild(caller.Connection)
+// writeFlowKey separates the prioritized writes of a connection from its other calls.
+type writeFlowKey struct{ connection any }
+
+// getFlow returns the flow of w's connection.
+func (q *fairQueue) getFlow(w *waiter) *flow {
+	client := q.root.getChild(w.caller.Client)
+	if w.hasPriority {
+		return client.getChild(writeFlowKey{w.caller.Connection})
+	}
+	return client.getChild(w.caller.Connection)
 }
 
 func (f *flow) getChild(key any) *flow {
@@ -67,7 +74,7 @@ func (f *flow) getNextCost() int64 {
 	if f.head == nil {
 		f = f.active[0]
 	}
-	return f.head.getInstallment() * f.head.spread
+	return f.head.getWeightedCost(f.head.getInstallment())
 }
 
 // push appends w to a connection.

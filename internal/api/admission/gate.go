@@ -24,6 +24,8 @@ const (
 	sweepInterval = 50 * time.Millisecond
 	// maxInstallment is the most that a waiter pays in one turn, so that a large call does not hold up small ones.
 	maxInstallment = 16 * operationBytes
+	// writeWeight is how much more of a gate the writes of a connection may take than its reads, which so never starve.
+	writeWeight = 4
 	// maxWaitingCount bounds the memory of one queue to about 50 MiB. The requests have their own budget.
 	maxWaitingCount = 1 << 18
 )
@@ -48,12 +50,22 @@ type waiter struct {
 	isDebt bool
 	// isWrite marks a call whose refusal a client is unlikely to recover from.
 	isWrite bool
+	// hasPriority marks a write at a gate that it shares with reads.
+	hasPriority bool
+}
+
+// getWeightedCost returns what cost counts for in the queue's order.
+func (w *waiter) getWeightedCost(cost int64) int64 {
+	if w.hasPriority {
+		return cost
+	}
+	return cost * w.spread * writeWeight
 }
 
 func (w *waiter) getInstallment() int64 { return min(w.cost, maxInstallment) }
 
 func newWaiter(ctx context.Context, caller Caller, demand Demand, resume func(error), now time.Time) *waiter {
-	w := &waiter{ctx: ctx, caller: caller, demand: demand, resume: resume, arrivedAt: now, maxWait: maxHeavyWait, spread: 1, isWrite: demand[LogSpace] > 0}
+	w := &waiter{ctx: ctx, caller: caller, demand: demand, resume: resume, arrivedAt: now, maxWait: maxHeavyWait, spread: 1, isWrite: caller.IsWrite || demand[LogSpace] > 0}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		// A call that started just before its deadline would do its work for nothing.
 		w.maxWait = min(max(deadline.Sub(now)/5*4, maxSheddingWait), maxHeavyWait)
@@ -159,9 +171,9 @@ func (g *gate) enqueue(w *waiter) (isFirst bool, err error) {
 	if g.isStopped {
 		return false, ErrStopped
 	}
-	w.cost = w.demand[g.resource]
+	w.cost, w.hasPriority = w.demand[g.resource], w.isWrite && (g.resource == Serving || g.resource == StoreSlots)
 	g.unservedCost.Add(w.cost)
-	connection := g.queue.getFlow(w.caller)
+	connection := g.queue.getFlow(w)
 	// Each client leaves more room than it takes, and so does each of its connections.
 	isFull := connection.waitingCount+connection.parent.waitingCount >= maxWaitingCount-g.queue.root.waitingCount
 	if g.canRefuse() && (isFull || connection.waitingCount >= maxSheddingBacklog && g.isShed(w, w.arrivedAt)) {
@@ -193,7 +205,7 @@ func (g *gate) release(now time.Time) (released []*waiter) {
 		if w.cost -= installment; w.cost == 0 {
 			released = append(released, connection.pop())
 		}
-		connection.serve(installment * w.spread)
+		connection.serve(w.getWeightedCost(installment))
 		paidCost += installment
 	}
 	if now.Sub(g.sweptAt) >= sweepInterval {

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"math"
 	"runtime"
 	"time"
 
@@ -71,6 +70,8 @@ type sample struct {
 	apply                 ApplyProgress
 	// processorTime is the total of the process.
 	processorTime time.Duration
+	// writeCost is the total of this member's writes, by GetCost.
+	writeCost int64
 }
 
 // regulator sets the rates of the gates. One goroutine uses it.
@@ -96,6 +97,9 @@ type regulator struct {
 	heavyReads      *heavyRate
 	heavyWrites     writeRegulator
 	overloads       [resourceCount]overloadDetector
+	logPriority     logPriority
+	// hasLinkLimit is set if the link has been the bottleneck during the present limit of Serving.
+	hasLinkLimit bool
 	// unsaturatedAt is when the processors were last below saturatedUtilization.
 	unsaturatedAt time.Time
 	// usualWriteRate is this member's own, or an equal share of the cluster's, while apply keeps up.
@@ -133,7 +137,7 @@ func (r *regulator) takeSample(now time.Time, inputDelay time.Duration) sample {
 	if now.Sub(r.linkSampledAt) >= linkSampleInterval {
 		r.linkDelay, r.linkSampledAt = r.config.MeasureLinkDelay(), now
 	}
-	return sample{inputDelay, r.linkDelay, r.config.GetApplyProgress(), cputime.Read()}
+	return sample{inputDelay, r.linkDelay, r.config.GetApplyProgress(), cputime.Read(), r.gates[Apply].window.startedCost.Load()}
 }
 
 func (r *regulator) resetDelays() {
@@ -168,6 +172,7 @@ func (r *regulator) observe(now time.Time, latest sample) {
 	}
 	seconds := now.Sub(earlier.time).Seconds()
 	utilization := r.measureUtilization(earlier)
+	r.updateLogPriority(earlier, timedSample{latest, now})
 	r.adjustServingRate(now, utilization)
 	r.adjustEventRate(now)
 	r.adjustSlotCount(now, latestUtilization)
@@ -239,21 +244,26 @@ func (r *regulator) shedGeneralOverload(now time.Time) {
 }
 
 func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
-	g := &r.gates[Serving]
-	delay, capacity, batchingShare := r.inputQueue, &r.processorCapacity, guaranteedBatchingShare
-	if r.linkQueue.getRatio() > delay.getRatio() {
-		delay, capacity, batchingShare = r.linkQueue, &r.linkCapacity, guaranteedShare
-	}
+	g, delay, linkQueue := &r.gates[Serving], r.inputQueue, r.linkQueue
+	linkQueue.threshold, _ = r.logPriority.limitLinkTarget(maxLinkDelay)
+	r.hasLinkLimit = r.hasLinkLimit && g.bucket.isLimited()
+	isAtLink := linkQueue.getRatio() > delay.getRatio() || r.hasLinkLimit && !delay.isExcessive()
+	r.hasLinkLimit = r.hasLinkLimit || isAtLink
 	// A short queue at the bottleneck protects light clients from a heavy one. If the demand does not yield, or most
 	// connections wait, a long one is better: it forms batches, which make each call and each refusal cheaper.
 	throughput, excessRate := r.serving.getThroughput()
-	waitingShare := r.getWaitingShare(g)
-	weight := min(max(excessRate/max(throughput, minRate)/fullExcessShare, waitingShare/fullWaitingShare), 1)
-	delay.threshold = max(delay.threshold, time.Duration(weight*float64(maxBatchingDelay)))
-	// Saturated processors absorb a burst best if it waits unread in the sockets. A long queue at the gate
-	// would cost them more than it saves, so their limit starts late, and then refuses a general excess promptly.
-	onsetTime, isAtProcessors := overloadPeriod, capacity == &r.processorCapacity
-	if isAtProcessors && math.IsInf(r.serving.rate, 1) {
+	weight := min(max(excessRate/max(throughput, minRate)/fullExcessShare, r.getWaitingShare(g)/fullWaitingShare), 1)
+	batchingDelay := time.Duration(weight * float64(maxBatchingDelay))
+	linkTarget, linkShare := r.logPriority.limitLinkTarget(max(maxLinkDelay, batchingDelay))
+	onsetTime := overloadPeriod
+	switch {
+	case isAtLink:
+		delay = queueDelay{linkQueue.age, linkTarget}
+	case g.bucket.isLimited():
+		delay.threshold = max(delay.threshold, batchingDelay)
+	default:
+		// Saturated processors absorb a burst best if it waits unread in the sockets. A long queue at the gate
+		// would cost them more than it saves, so their limit starts late, and then refuses a general excess promptly.
 		onsetTime, delay.threshold = processorOnsetTime, processorOnsetDelay
 	}
 
@@ -263,8 +273,12 @@ func (r *regulator) adjustServingRate(now time.Time, utilization float64) {
 	r.processorCapacity.observe(throughput/min(max(utilization, 1e-3), 1), r.inputQueue.age > maxBottleneckDelay)
 	// Until the link's queue shows, all that is admitted seems to pass it, so this estimate starts too high.
 	r.linkCapacity.observe(throughput, r.linkQueue.age > 2*maxBatchingDelay)
-	share := guaranteedShare + weight*(batchingShare-guaranteedShare)
-	g.setRate(now, r.serving.adjustRate(delay.threshold, onsetTime, share*float64(*capacity)))
+	guaranteedRate := (guaranteedShare + weight*(guaranteedBatchingShare-guaranteedShare)) * float64(r.processorCapacity)
+	// What the processors could serve must not end a limit that has just emptied the link's queue.
+	if r.hasLinkLimit {
+		guaranteedRate = min(guaranteedRate, linkShare*float64(r.linkCapacity))
+	}
+	g.setRate(now, r.serving.adjustRate(delay.threshold, onsetTime, guaranteedRate))
 }
 
 // getWaitingShare returns the part of all connections that wait at g.
