@@ -107,6 +107,22 @@ func (r *blobReader) startFetch(location valueLocation, priority FetchPriority) 
 	}
 }
 
+// fetchAtLocation sets the value of v for a reader of source, if the store is partial and the location of v yields it.
+// That saves a lookup in the index, which would be most of the cost of a read that the budget of fetches then refuses.
+func (s *Store) fetchAtLocation(v *version, source rowSource) error {
+	if v.location == 0 || !s.IsPartial() {
+		return nil
+	}
+	if extent, isRemote := s.blobs.findRemoteExtent(v.location); isRemote {
+		// No iterator keeps the file from being removed meanwhile, so only the caller's lookup can tell whether the download has stopped.
+		if err := s.options.Partial.Fetch(extent, getFetchPriority(source)); errors.Is(err, ErrValueUnavailable) {
+			return err
+		}
+	}
+	s.blobs.loadValue(v)
+	return nil
+}
+
 // getFetchPriority lets only the reads of a snapshot fail, because the writer's results must not depend on this member.
 func getFetchPriority(source rowSource) FetchPriority {
 	switch source := source.(type) {

@@ -134,7 +134,7 @@ func (v *View) AddValues(list *FetchList, query Query, visit func(valueSize int6
 	}
 	// The failure is reported through Err.
 	_ = v.store.fail(v.scanVersions(query.Key, query.End, revision, true, func(key []byte, found version) (_ bool, err error) {
-		if found.location == 0 && len(query.End) == 0 && !found.hasValue() {
+		if found.location == 0 && len(query.End) == 0 && !found.hasValue() && found.revision <= v.store.openedRevision {
 			found, err = v.store.findVersion(v.source, key, revision, true) // The head cache may lack the location.
 		}
 		if extent, isRemote := v.store.blobs.findRemoteExtent(found.location); isRemote {

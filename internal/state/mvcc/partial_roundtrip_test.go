@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -17,6 +18,8 @@ type roundTripCounter struct {
 	mutex          sync.Mutex
 	started, local []Extent
 	roundTripCount int
+	// refusal, unless nil, is the result of Fetch.
+	refusal error
 }
 
 func (c *roundTripCounter) IsLocal(extent Extent) bool {
@@ -39,6 +42,9 @@ func (c *roundTripCounter) StartFetch(extent Extent, priority FetchPriority) {
 }
 
 func (c *roundTripCounter) Fetch(extent Extent, _ FetchPriority) error {
+	if c.refusal != nil {
+		return c.refusal
+	}
 	if !c.IsLocal(extent) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -130,4 +136,48 @@ func TestCompactionReadsOnlyListedEvents(t *testing.T) {
 	_, err = batch.Commit()
 	require.NoError(t, err)
 	require.Zero(t, roundTripCount)
+}
+
+// lookupCounter counts the iterators that a view opens.
+type lookupCounter struct {
+	rowSource
+	iteratorCount int
+}
+
+func (c *lookupCounter) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	c.iteratorCount++
+	return c.rowSource.NewIter(options)
+}
+
+func TestRemoteValueOfCachedHeadNeedsNoLookup(t *testing.T) {
+	store, download := openPartialStore(t, 100, 100)
+	view := openTestView(t, store)
+	lookups := &lookupCounter{rowSource: view.source}
+	view.source, download.roundTripCount, download.refusal = lookups, 0, ErrFetchBudgetExceeded
+	_, err := view.Get(formatLongKey(50), false)
+	require.ErrorIs(t, err, ErrFetchBudgetExceeded)
+	download.refusal = nil
+	found, err := view.Get(formatLongKey(50), false)
+	require.NoError(t, err)
+	require.Equal(t, bytes.Repeat(formatTestKey(50), 500), found.Value)
+	require.Equal(t, 1, download.roundTripCount)
+	require.Zero(t, lookups.iteratorCount)
+	require.NoError(t, store.Err())
+}
+
+func TestValueWrittenSinceOpenIsListedWithoutLookup(t *testing.T) {
+	store, _ := openPartialStore(t, 100, 100)
+	commitBatch(t, store, func(batch *Batch) {
+		_, err := batch.Put(formatLongKey(1), bytes.Repeat([]byte("n"), 5000), 0, false)
+		require.NoError(t, err)
+	})
+	view := openTestView(t, store)
+	lookups := &lookupCounter{rowSource: view.source}
+	view.source = lookups
+	for index, remoteCount := range map[int]int{1: 0, 50: 1} {
+		var list FetchList
+		view.AddValues(&list, Query{Key: formatLongKey(index)}, func(int64) bool { return true })
+		require.Equal(t, remoteCount, list.Len(), "key %d", index)
+	}
+	require.Zero(t, lookups.iteratorCount)
 }

@@ -80,7 +80,12 @@ func (r *reader) getVersion(key []byte, revision int64, keysOnly bool, valueBuff
 	newest, err := r.store.loadHead(key, keysOnly || revision < r.stats.Revision, valueBuffer)
 	stored := newest.version
 	if err == nil && (newest.validFrom > revision || (!keysOnly && !newest.hasValue())) {
-		stored, err = r.store.findVersion(r.source, key, revision, keysOnly)
+		if newest.validFrom <= revision {
+			err = r.store.fetchAtLocation(&stored, r.source)
+		}
+		if err == nil && (newest.validFrom > revision || !stored.hasValue()) {
+			stored, err = r.store.findVersion(r.source, key, revision, keysOnly)
+		}
 		if err == nil && newest.validFrom <= revision && revision == r.stats.Revision {
 			// loadHead of a partial store leaves the value to this reader. Uncached, a hot key would cost a lookup for each read.
 			r.store.heads.complete(r.store.heads.computeFingerprint(key), &stored)

@@ -45,6 +45,8 @@ type Store struct {
 	// preloadWakeup starts a deferred preload. prefetchedKeyCount counts the lookups that it would have saved.
 	preloadWakeup      chan struct{}
 	prefetchedKeyCount atomic.Int64
+	// hasCaughtUp is set by StartPreload.
+	hasCaughtUp atomic.Bool
 
 	// needsBlobMerge is the last result of checkBlobFileCount.
 	needsBlobMerge atomic.Bool
@@ -57,6 +59,8 @@ type Store struct {
 	collectedRevision atomic.Int64
 	gapSurvey         gapSurvey
 
+	// openedRevision is the revision at Open. All later values are local, even in a partial store.
+	openedRevision int64
 	// needsPreviousValues is set once ReadPrevious has met a value that was not local.
 	needsPreviousValues atomic.Bool
 
@@ -153,6 +157,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	stats := state.stats
+	s.openedRevision = stats.Revision
 	s.createHeadCache(stats.KeyCount)
 	if !s.options.ReadOnly {
 		if err := s.removeUncommittedRows(stats.Revision); err != nil {

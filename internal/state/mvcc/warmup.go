@@ -21,6 +21,9 @@ const (
 	readAheadBytes   = 1 << 20
 	// preloadedKeysPerLookup keys of a preload take the time of one lookup.
 	preloadedKeysPerLookup = 40
+	// A partial store that has caught up runs one of partialPreloadDivisor workers of the preload at a time. Its first
+	// seconds of service are its busiest, and the lookups that the preload saves in them cost far less than it does.
+	partialPreloadDivisor = 4
 )
 
 // headUpdates collects the heads of a scan, so that the cache misses of a group overlap.
@@ -64,13 +67,16 @@ func (s *Store) warmCaches() error {
 	return tasks.Wait()
 }
 
-// StartPreload ends the effect of Options.DefersPreload. It does not block.
-func (s *Store) StartPreload() { wakeup.Notify(s.preloadWakeup) }
+// StartPreload follows the replay, and ends the effect of Options.DefersPreload. It does not block.
+func (s *Store) StartPreload() {
+	s.hasCaughtUp.Store(true)
+	wakeup.Notify(s.preloadWakeup)
+}
 
 // countPrefetchedKeys starts a deferred preload once the lookups have cost as much.
 func (s *Store) countPrefetchedKeys(count int) {
 	if s.prefetchedKeyCount.Add(int64(count))*preloadedKeysPerLookup >= s.heads.keyCount.Load() {
-		s.StartPreload()
+		wakeup.Notify(s.preloadWakeup)
 	}
 }
 
@@ -114,9 +120,10 @@ func (s *Store) preloadHeads(counts *countNode, workerCount int) error {
 	remainingCount.Store(int64(s.heads.getMaxHeadCount()))
 	buckets := counts.appendBuckets(nil)
 	ranges := groupBuckets(buckets, (len(buckets)+workerCount-1)/workerCount)
+	partialSlots := make(chan struct{}, max(workerCount/partialPreloadDivisor, 1))
 	for _, keys := range ranges {
 		workers.Go(func() error {
-			hasMore, err := s.preloadRange(keys, &remainingCount)
+			hasMore, err := s.preloadRange(keys, &remainingCount, partialSlots)
 			isPartial.CompareAndSwap(false, hasMore)
 			return err
 		})
@@ -127,8 +134,12 @@ func (s *Store) preloadHeads(counts *countNode, workerCount int) error {
 }
 
 // preloadRange subtracts the keys that it reads from remainingCount, and reports whether it has left any.
-func (s *Store) preloadRange(remaining keyRange, remainingCount *atomic.Int64) (hasMore bool, err error) {
+func (s *Store) preloadRange(remaining keyRange, remainingCount *atomic.Int64, partialSlots chan struct{}) (hasMore bool, err error) {
 	for hasMore = true; hasMore && remainingCount.Load() > 0 && !s.isClosed.Load(); {
+		needsSlot := s.hasCaughtUp.Load() && s.IsPartial()
+		if needsSlot {
+			partialSlots <- struct{}{}
+		}
 		// Each step has a new iterator and ticket, so that fill refuses few heads.
 		ticket, count := s.heads.takeTicket(), 0
 		hasMore = false
@@ -146,6 +157,9 @@ func (s *Store) preloadRange(remaining keyRange, remainingCount *atomic.Int64) (
 			}
 			return true, err
 		})
+		if needsSlot {
+			<-partialSlots
+		}
 		if err != nil {
 			return true, err
 		}
