@@ -145,6 +145,9 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	m.urgency.Deactivate()
 	defer m.startDiskAlarm(replicaCtx, g)()
 	m.waitUntilNeeded(servingCtx, g)
+	if download := g.GetDownload(); download != nil {
+		download.YieldToLog(func() time.Duration { return g.Log().Status().QueueDelay })
+	}
 	defer m.startLagMonitor(replicaCtx, g)()
 	defer m.startShedding(servingCtx)()
 	for g.lag.waitForMustLeave(servingCtx, false) {

@@ -42,6 +42,7 @@ type chunkQueue struct {
 	window                   chunkWindow
 	runningWeight            float64
 	nextStartTime            time.Duration
+	getLogDelay              func() time.Duration
 
 	remainingFileCount int
 	remainingBytes     int64
@@ -101,6 +102,13 @@ func (d *Download) StartBackfill() {
 	}
 }
 
+// YieldToLog makes the chunks slow down while the log's messages wait on the link. getQueueDelay must not block.
+func (d *Download) YieldToLog(getQueueDelay func() time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.chunks.getLogDelay = getQueueDelay
+}
+
 // downloadChunk takes no sample of a chunk at full speed, which has waited in a queue by design.
 func (d *Download) downloadChunk(chunk chunkReference, isAtFullSpeed bool) error {
 	file, object := chunk.file, chunk.file.stored.GetChunk(chunk.index)
@@ -125,7 +133,7 @@ func (d *Download) downloadChunk(chunk chunkReference, isAtFullSpeed bool) error
 	if !needsRequest {
 		d.chunks.nextStartTime = d.config.Scheduler.Now()
 	} else if !isAtFullSpeed {
-		d.chunks.window.addSample(duration, chunk.getFraction())
+		d.chunks.window.addSample(duration, d.chunks.getLogDelay(), chunk.getFraction())
 	}
 	d.chunks.runningWeight -= chunk.getWeight()
 	d.chunks.remainingBytes -= object.Size

@@ -73,6 +73,7 @@ func Open(ctx context.Context, config Config) (*Download, error) {
 		return nil, fmt.Errorf("continue the download in %s: %w", config.Directory, err)
 	}
 	d.budget, d.chunks.window = newRequestBudget(config.Scheduler.Now(), config.CountOtherDownloads), newChunkWindow()
+	d.chunks.getLogDelay = func() time.Duration { return 0 }
 	d.stall, d.ranges.requests = newStallMeter(d.chunks.remainingBytes), map[rangeKey]*rangeRequest{}
 	d.ranges.writerWindow, d.ranges.clientWindow = retry.NewWindow(config.Scheduler), retry.NewWindow(config.Scheduler)
 	d.ctx, d.cancel = config.Scheduler.WithCancel(ctx)

@@ -12,6 +12,10 @@ const (
 	samplesPerRound = 16
 	// maxQueueDelay must exceed the variance of that minimum. At 10 ms, the download used half of a link of 125 MB/s.
 	maxQueueDelay = 30 * time.Millisecond
+	// maxQueueDelayBesideLog replaces it in a round in which the log's mean queue delay exceeds maxLogDelay. The log's measurement
+	// has none of the store's variance, and the chunks' own shows that they share the queue. maxLogDelay is half of flow.CongestionDelay.
+	maxQueueDelayBesideLog = 10 * time.Millisecond
+	maxLogDelay            = 20 * time.Millisecond
 	// baselineRounds is how long the least latency is remembered.
 	baselineRounds = 256
 	// Durations are compared within a class of sizes, each half of the one before. The last class has all smaller ones.
@@ -33,6 +37,8 @@ type chunkWindow struct {
 type sizeClass struct {
 	// durations holds this round's samples, and minimums the least sample of each recent round.
 	durations, minimums []time.Duration
+	// logDelaySum adds up the log's queue delay at this round's samples.
+	logDelaySum time.Duration
 }
 
 func newChunkWindow() chunkWindow { return chunkWindow{size: 2} }
@@ -42,10 +48,11 @@ func (w *chunkWindow) getSpacing() time.Duration {
 	return time.Duration(float64(w.medianDuration) / w.size)
 }
 
-// addSample takes the duration of the GET of a chunk.
-func (w *chunkWindow) addSample(duration time.Duration, fraction float64) {
+// addSample takes the duration of the GET of a chunk, and the queue delay that the log has measured at its end.
+func (w *chunkWindow) addSample(duration, logDelay time.Duration, fraction float64) {
 	classIndex := int(min(math.Ceil(-math.Log2(fraction)), sizeClassCount-1))
 	class := &w.classes[classIndex]
+	class.logDelaySum += logDelay
 	if class.durations = append(class.durations, duration); len(class.durations) < samplesPerRound {
 		return
 	}
@@ -54,8 +61,12 @@ func (w *chunkWindow) addSample(duration time.Duration, fraction float64) {
 	w.medianDuration = class.durations[samplesPerRound/2]
 	minimum := class.durations[0]
 	class.minimums, class.durations = append(class.minimums[max(len(class.minimums)+1-baselineRounds, 0):], minimum), class.durations[:0]
-	factor := 1.4
-	switch hasQueue := minimum > slices.Min(class.minimums)+maxQueueDelay; {
+	factor, maxDelay := 1.4, maxQueueDelay
+	if class.logDelaySum > samplesPerRound*maxLogDelay {
+		maxDelay = maxQueueDelayBesideLog
+	}
+	class.logDelaySum = 0
+	switch hasQueue := minimum > slices.Min(class.minimums)+maxDelay; {
 	case hasQueue && w.size == 1:
 		// One chunk builds no queue, so the store has become slower.
 		class.minimums, w.hasMetQueue = []time.Duration{minimum}, false

@@ -34,7 +34,7 @@ func TestWindowFillsTheLinkWithoutStandingQueue(t *testing.T) {
 				for _, active := range sending {
 					backlogBytes += active.remainingBytes
 					if active.remainingBytes -= linkRate * step.Seconds() / float64(len(sending)); active.remainingBytes <= 0 {
-						window.addSample(now-active.startTime, 1)
+						window.addSample(now-active.startTime, 0, 1)
 						chunkCount++
 					}
 				}
@@ -47,5 +47,28 @@ func TestWindowFillsTheLinkWithoutStandingQueue(t *testing.T) {
 			assert.Greater(t, utilization, 0.85)
 			assert.Less(t, backlogs[len(backlogs)/2].Seconds(), 0.025+chunkBytes/linkRate)
 		})
+	}
+}
+
+func TestWindowYieldsToTheLogOnlyIfChunksShareItsQueue(t *testing.T) {
+	const latency = 40 * time.Millisecond
+	for name, test := range map[string]struct {
+		chunkDelay, logDelay time.Duration
+		shrinks              bool
+	}{
+		"a shared queue":                {25 * time.Millisecond, 25 * time.Millisecond, true},
+		"the store's variance":          {25 * time.Millisecond, 0, false},
+		"a queue on another link":       {0, time.Second, false},
+		"a long queue, and an idle log": {50 * time.Millisecond, 0, true},
+	} {
+		window := newChunkWindow()
+		for range samplesPerRound {
+			window.addSample(latency, 0, 1)
+		}
+		previousSize := window.size
+		for range samplesPerRound {
+			window.addSample(latency+test.chunkDelay, test.logDelay, 1)
+		}
+		assert.Equal(t, test.shrinks, window.size < previousSize, name)
 	}
 }
