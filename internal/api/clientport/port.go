@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,8 @@ type Router struct {
 	routed    sync.Map
 	httpQueue *queue
 	grpcQueue atomic.Pointer[queue]
+	// grpcQuota is the number of further gRPC connections that may be routed. A refusal may take it below 0.
+	grpcQuota atomic.Int64
 	ctx       context.Context
 	cancel    context.CancelFunc
 	tasks     sync.WaitGroup
@@ -54,8 +57,13 @@ type Router struct {
 // NewRouter returns a Router without ports. clients limits its connections, and path follows each until TakeClient.
 func NewRouter(logger *slog.Logger, clients *budget.Clients, path *renewalpath.Monitor) *Router {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Router{logger: logger, clients: clients, path: path, httpQueue: newQueue(), ctx: ctx, cancel: cancel}
+	r := &Router{logger: logger, clients: clients, path: path, httpQueue: newQueue(), ctx: ctx, cancel: cancel}
+	r.SetGRPCQuota(math.MaxInt)
+	return r
 }
+
+// SetGRPCQuota lets count further gRPC connections through. The rest are closed, as without a gRPC listener.
+func (r *Router) SetGRPCQuota(count int) { r.grpcQuota.Store(int64(count)) }
 
 // TakeClient returns, once, the budget of a connection from one of the
 // Router's listeners. The caller closes it with the connection.
@@ -111,7 +119,7 @@ func (r *Router) startAccepting(listener net.Listener, certificates *Certificate
 	var config *tls.Config
 	if certificates != nil {
 		// Without a gRPC listener, health checks need HTTP/1.1.
-		config = certificates.newListenerConfig(func() bool { return r.grpcQueue.Load().isOpen() })
+		config = certificates.newListenerConfig(func() bool { return r.grpcQueue.Load().isOpen() }, func() bool { return r.grpcQuota.Load() > 0 })
 	}
 	certified := &certifiedClients{certificates: certificates}
 	if certificates != nil && certificates.options.TrustedCAFile != "" {
@@ -181,7 +189,7 @@ func (r *Router) routeConnection(raw netpoll.Conn, client *budget.Client, config
 	}
 	target, admit := r.httpQueue, client.AdmitHTTP
 	if isGRPC {
-		target, admit = r.grpcQueue.Load(), func() bool { return client.AdmitGRPC(r.ctx) }
+		target, admit = r.grpcQueue.Load(), func() bool { return r.grpcQuota.Add(-1) >= 0 && client.AdmitGRPC(r.ctx) }
 	}
 	if !target.isOpen() || !admit() {
 		return false
