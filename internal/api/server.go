@@ -118,6 +118,7 @@ type Server struct {
 	slowCallCount atomic.Int64
 
 	admission *admission.Controller
+	uploads   *admission.Uploads
 	httpCalls sync.WaitGroup
 	tasks     sync.WaitGroup
 	// admissionTask outlasts the other tasks, whose calls may wait for admission.
@@ -160,13 +161,14 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.gateway.SetPaceFunc(s.payForJSON)
 	s.gateway.SetPriorities(priorityByPath)
 	s.queries, s.archive = newMemberQueries(), generation.Archive
+	s.uploads = admission.NewUploads(s.admission)
 	s.grpc = transport.New(transport.Config{
 		TakeClient: l.clients.TakeClient, RequestRefusal: errTooManyRequests, StreamRefusal: errNoStreamMemory, MetadataKeys: metadataKeys,
 		RetryKey: requestIDKey, MaxRetryMessageBytes: command.MaxRequestBytesLimit + messageOverheadBytes,
 		Codec: codec{}, EstimateDecodedBytes: estimateDecodedBytes,
 		MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), IsStalled: s.waiting.stall.isStalled, HandshakeTimeout: httpHeaderTimeout,
 		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
-		HTTPHandler: http.HandlerFunc(l.serveHTTP2), PriorityByPath: priorityByPath,
+		HTTPHandler: http.HandlerFunc(l.serveHTTP2), PriorityByPath: priorityByPath, UploadGate: uploadGate{s}, UploadPaths: uploadPaths,
 	})
 	s.updateMessageLimit()
 	s.startRenewalQueue()
@@ -184,6 +186,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 	s.startUserRates()
 	s.startIsolationMonitor()
 	s.admissionTask.Go(func() { s.admission.Run(s.abortCtx) })
+	s.admissionTask.Go(func() { s.uploads.Run(s.abortCtx) })
 	if err := s.grpc.Start(l.clients.NewGRPCListener()); err != nil {
 		s.drain()
 		s.tasks.Wait()

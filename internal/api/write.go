@@ -55,6 +55,10 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 	}
 	w.applyCost, w.proposal.ClientAddress = demand[admission.Apply], call.server.getRecordedAddress(call.Context, proposal)
 	w.admit(demand, admission.StoreSlots, w)
+	// A write that waits for its own caller's share must not hold back the uploads of others.
+	if !call.server.uploads.ObserveWrite(demand[admission.LogSpace]) {
+		call.releaseUpload()
+	}
 	return nil
 }
 
@@ -77,7 +81,10 @@ func (w *asyncWrite) finish(result response, err error) {
 	w.asyncCall.finish(result, convertCancellation(err))
 }
 
-func (w *asyncWrite) run() error { return w.advanceFrom(stageAuthorization) }
+func (w *asyncWrite) run() error {
+	w.releaseUpload()
+	return w.advanceFrom(stageAuthorization)
+}
 
 // startProposal is stageProposal.
 func (w *asyncWrite) startProposal() error {

@@ -36,11 +36,15 @@ type Call struct {
 	// These belong to the handler.
 	allowsDelay, defersFlush bool
 	afterWrite               func(finishedAt time.Time)
+	// uploadHold needs no mutex.
+	uploadHold atomic.Pointer[uploadHold]
 
 	// conn.mutex guards the remaining fields; the atomic ones only for writing.
 	isInputEnded   bool
 	hasSentHeaders bool
 	isRunning      bool
+	isIncomplete   bool
+	uploadPhase    uploadPhase
 	isClosed       atomic.Bool
 	lazyContext    atomic.Pointer[cancelableContext]
 	input          []byte

@@ -96,6 +96,7 @@ type connection struct {
 	pings    pingState
 	probe    queueProbe
 	shedding shedState
+	uploads  uploadState
 }
 
 func newConnection(server *Server, conn net.Conn, client *budget.Client) (*connection, error) {
@@ -132,6 +133,7 @@ func (c *connection) start() {
 	isAdmitted := c.client.SetClosers(c.evict, c.dismiss)
 	c.mutex.Lock()
 	c.startSweeps()
+	c.adjustInitialWindow()
 	if !isAdmitted {
 		c.client.Span.End()
 		c.close() // Before the settings, so that the client backs off.
@@ -209,6 +211,8 @@ func (c *connection) closeStream(call *Call) {
 	call.isClosed.Store(true)
 	c.streams.Remove(call.id)
 	call.input = nil
+	c.setIncomplete(call, false)
+	call.endUploadHold(false)
 	if call.backlog != nil {
 		call.backlog.discard()
 	}
@@ -252,6 +256,8 @@ func (c *connection) checkTimeouts(now time.Time) {
 		c.client.SetCallCount(c.callCount) // Other connections may have taken or freed the memory for allowances.
 	}
 	c.checkInputDelay()
+	c.ageUploadHolds()
+	c.adjustInitialWindow()
 	c.closeIfInputStalled(now)
 	c.resetStalledCalls(now)
 	c.addStreamsIfStalled()

@@ -111,7 +111,7 @@ func (c *connection) getStallTimeout(call *Call, inputTimeout, outputTimeout tim
 	switch {
 	case outputTimeout > 0 && call.getBacklogBytes() > 0 && (call.sendWindow <= 0 || c.sendWindow <= 0 || c.isSocketFull.Load()):
 		return outputTimeout
-	case call.memory.input.GetSize() > 0 && len(call.input) > 0 && !c.isRenewalBacklog(call):
+	case call.memory.input.GetSize() > 0 && len(call.input) > 0 && call.uploadPhase != uploadWaiting && !c.isRenewalBacklog(call):
 		return inputTimeout
 	}
 	return 0

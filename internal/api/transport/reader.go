@@ -191,7 +191,9 @@ func (c *connection) consumeFrame(encoded []byte, hasMoreInput bool) {
 			c.fail(http2.ErrCodeProtocol, "")
 		}
 	}
-	if ready != nil {
+	if ready != nil && ready.isIncomplete {
+		c.admitUpload(ready)
+	} else if ready != nil {
 		ready.isRunning, ready.hasMoreInput = true, hasMoreInput
 		c.mutex.Unlock()
 		ready.startHandler()
@@ -199,7 +201,7 @@ func (c *connection) consumeFrame(encoded []byte, hasMoreInput bool) {
 	}
 }
 
-// handleFrame returns the call, if any, whose handler can start.
+// handleFrame returns the call, if any, whose handler can start or, if it is incomplete, that needs admitUpload.
 func (c *connection) handleFrame(frame http2.Frame) (ready *Call, err error) {
 	if settings, ok := frame.(*http2.SettingsFrame); ok {
 		return nil, c.handleSettings(settings)
@@ -363,6 +365,7 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 		if call.stream = newServerStream(call); call.isRenewalStream() {
 			c.renewalStreamCount.Add(1)
 		}
+		c.extendReceiveWindow(call, 0)
 		return call, nil
 	}
 	return c.receiveUnary(call, nil), nil
@@ -414,7 +417,7 @@ func (c *connection) bufferInput(call *Call, data []byte) bool {
 	return true
 }
 
-// receiveUnary returns call once its request is complete.
+// receiveUnary returns call once its request is complete, and before that if it needs admitUpload.
 func (c *connection) receiveUnary(call *Call, data []byte) (ready *Call) {
 	// An AsyncHandler returns before the framer's buffer is reused.
 	if len(call.input) > 0 || !call.isInputEnded || call.method.async == nil {
@@ -436,17 +439,25 @@ func (c *connection) receiveUnary(call *Call, data []byte) (ready *Call) {
 		c.endStream(call, call.encodeTrailers(err))
 	case call.isInputEnded:
 		call.request, call.input = data, nil
+		c.setIncomplete(call, false)
 		return call
 	default:
-		c.extendReceiveWindow(call, length)
+		if c.setIncomplete(call, true); c.requestRemainder(call, length) {
+			return call
+		}
 	}
 	return nil
+}
+
+// getAllowedBytes returns the input that call has, and that its client may still send.
+func (c *connection) getAllowedBytes(call *Call) int {
+	return len(call.input) + call.receiveWindow - c.uploads.withheldBytes
 }
 
 // extendReceiveWindow lets the client send up to streamWindowBytes ahead of the
 // handler, or the whole of a larger message of messageLength bytes.
 func (c *connection) extendReceiveWindow(call *Call, messageLength int) {
-	allowed := len(call.input) + call.receiveWindow
+	allowed := c.getAllowedBytes(call)
 	increment := max(streamWindowBytes, messageLength) - allowed
 	if !call.isInputEnded && (increment >= streamWindowBytes/4 || allowed < messageLength) {
 		call.receiveWindow += increment

@@ -42,6 +42,9 @@ type Config struct {
 	RequestRefusal, StreamRefusal error
 	// PriorityByPath holds the gRPC and HTTP paths whose calls may use the reserve of that budget.
 	PriorityByPath map[string]budget.Priority
+	// UploadGate, unless nil, admits the large requests of UploadPaths, which have an AsyncHandler.
+	UploadGate  UploadGate
+	UploadPaths []string
 	// MetadataKeys are the keys for GetMetadata. The server drops all others.
 	MetadataKeys []string
 	// MaxMessageBytes limits a request, both before and after decompression.
@@ -78,6 +81,7 @@ type method struct {
 	unary    grpc.MethodHandler
 	stream   grpc.StreamHandler
 	priority budget.Priority
+	isUpload bool
 }
 
 // Server serves gRPC on TCP and TLS connections.
@@ -95,6 +99,8 @@ type Server struct {
 	load            loadMonitor
 	joining         joinController
 	tasks           sync.WaitGroup
+	// areUploadsLimited is UploadGate.IsLimited at the last sweep.
+	areUploadsLimited atomic.Bool
 	// acceptsAt is nil, or the end of the last delay of DivertClient.
 	acceptsAt atomic.Pointer[time.Time]
 
@@ -146,7 +152,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 // RegisterAsync sets or replaces the handler of a unary method, such as
 // "/package.Service/Method". It must precede Start.
 func (s *Server) RegisterAsync(path string, handler AsyncHandler) {
-	s.methods[path] = &method{async: handler, priority: s.config.PriorityByPath[path]}
+	s.methods[path] = &method{async: handler, priority: s.config.PriorityByPath[path], isUpload: slices.Contains(s.config.UploadPaths, path)}
 }
 
 // Start serves the connections of listener until Accept fails. They must suit

@@ -45,7 +45,7 @@ func (c *connection) startSweeps() {
 
 func (c *connection) isIdle() bool {
 	return c.phase == phaseOpen && c.phaseDeadline.IsZero() && c.callCount == 0 && c.partialInput.byteCount == 0 && c.inputAge.Load() == 0 &&
-		c.pings.deferredSweeps == 0 && c.pings.keepaliveAt.IsZero()
+		c.pings.deferredSweeps == 0 && c.pings.keepaliveAt.IsZero() && c.uploads.withheldBytes == 0
 }
 
 // runSweeps replaces a timer for each connection, which every read would reset.
@@ -57,6 +57,7 @@ func (s *Server) runSweeps() {
 		now := <-ticker.C
 		s.load.measureLoad(now, cputime.Read())
 		s.adjustJoinDelay(time.Now())
+		s.updateUploadLimit()
 		if interval := s.config.KeepaliveInterval; interval > 0 && now.Sub(checkedAt) >= interval/keepaliveCheckCount {
 			checkedAt = now
 			s.visitConnections((*connection).startSweeps)

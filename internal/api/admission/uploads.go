@@ -1,0 +1,157 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
+)
+
+const (
+	// uploadHoldTime is the time in which the admitted uploads should arrive and pass LogSpace. It is well below
+	// the wait at which that gate refuses them, and above a round trip on a congested link.
+	uploadHoldTime = 500 * time.Millisecond
+	// minUploadWindow lets the next upload arrive while one waits.
+	minUploadWindow = 32 << 10
+	// Writes of up to smallUploadBytes cost too little of the link to start the limit.
+	smallUploadBytes = 4 << 10
+	// uploadLimitPeriod is the time for which uploads stay limited after the last sign of an overload.
+	uploadLimitPeriod = 5 * time.Second
+)
+
+// Uploads admits large writes by their length, before their clients send them. It keeps their
+// backlog at the clients, and replaces no gate of the Controller (journal/upload-admission.md).
+type Uploads struct {
+	controller *Controller
+	// overloaded has the waits of LogSpace, and applies while IsLimited. At other times only a connection with a
+	// backlog of its own asks, and backlogged gives it the waits of a heavy caller.
+	overloaded, backlogged uploadGate
+	// limitedUntil is a time.Duration since the Controller's creation.
+	limitedUntil atomic.Int64
+	hasWaiters   chan struct{}
+}
+
+type uploadGate struct {
+	gate
+	uploads uploadWindow
+}
+
+func (g *uploadGate) tryTake(cost int64) bool { return g.uploads.tryTake(cost) }
+
+func (g *uploadGate) refill(now time.Time) {
+	if g.uploads.refill(now); g.resource == LogSpace {
+		g.batches.refill(now) // It limits nothing here, but shortens the waits while the links are congested.
+	}
+}
+
+// uploadWindow limits the cost of the admitted uploads to what has been used in the last uploadHoldTime.
+// So it doubles in each round trip while they are held for less, and shrinks while they are held for longer.
+type uploadWindow struct {
+	heldCost, recentCost atomic.Int64
+	decayedAt            time.Time
+}
+
+func (w *uploadWindow) tryTake(cost int64) bool {
+	if w.heldCost.Load() >= max(w.recentCost.Load(), minUploadWindow) {
+		return false
+	}
+	w.heldCost.Add(cost)
+	return true
+}
+
+// release does not count a refused write, whose short hold would open the window in an overload.
+func (w *uploadWindow) release(cost int64, isUsed bool) {
+	if w.heldCost.Add(-cost); isUsed {
+		w.recentCost.Add(cost)
+	}
+}
+
+func (w *uploadWindow) refill(now time.Time) {
+	if elapsed := now.Sub(w.decayedAt); elapsed > 0 {
+		w.recentCost.Add(int64(float64(w.recentCost.Load()) * math.Expm1(-elapsed.Seconds()/uploadHoldTime.Seconds())))
+		w.decayedAt = now
+	}
+}
+
+// NewUploads returns the Uploads in front of c. The caller must call Run.
+func NewUploads(c *Controller) *Uploads {
+	u := &Uploads{controller: c, hasWaiters: make(chan struct{}, 1)}
+	u.overloaded.initialize(LogSpace, c.regulator.config)
+	u.overloaded.limit = &u.overloaded
+	u.backlogged.resource, u.backlogged.limit = HeavyWrites, &u.backlogged
+	return u
+}
+
+// IsLimited reports whether every large write needs Admit.
+func (u *Uploads) IsLimited() bool {
+	return int64(time.Since(u.controller.createdAt)) < u.limitedUntil.Load()
+}
+
+func (u *Uploads) extendLimit() {
+	u.limitedUntil.Store(int64(time.Since(u.controller.createdAt) + uploadLimitPeriod))
+}
+
+// ObserveWrite follows the arrival of a write of byteCount bytes at the Controller. It reports whether writes wait for the log.
+func (u *Uploads) ObserveWrite(byteCount int64) (isLogFull bool) {
+	if u.controller.gates[LogSpace].waitingCount.Load() == 0 {
+		return false
+	}
+	if byteCount > smallUploadBytes && (u.IsLimited() || u.controller.regulator.config.AreLinksCongested()) {
+		u.extendLimit()
+	}
+	return true
+}
+
+// Admit calls resume once, as Controller.Enqueue does. Without an error, one call of release must follow.
+func (u *Uploads) Admit(ctx context.Context, caller Caller, byteCount int64, resume func(release func(isUsed bool), err error)) {
+	g := &u.backlogged
+	if u.IsLimited() {
+		g = &u.overloaded
+	}
+	// With several installments, uploads could fill the window while none of them is complete.
+	cost, now := min(byteCount, maxInstallment), time.Now()
+	finish := func(err error) {
+		if errors.Is(err, ErrOverloaded) {
+			u.controller.gates[g.resource].refusedCount.Add(1)
+		}
+		if err != nil {
+			resume(nil, err)
+		} else {
+			resume(func(isUsed bool) { g.uploads.release(cost, isUsed) }, nil)
+		}
+	}
+	if g.refillAndPass(now, cost) {
+		finish(nil)
+	} else if _, err := g.enqueue(newWaiter(ctx, caller, Demand{HeavyWrites: cost, LogSpace: cost}, finish, now)); err != nil {
+		finish(err)
+	} else {
+		wakeup.Notify(u.hasWaiters)
+	}
+}
+
+// Run resumes waiting uploads until ctx ends.
+func (u *Uploads) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if u.dispatch(time.Now()) {
+			time.Sleep(dispatchInterval)
+			continue
+		}
+		select {
+		case <-u.hasWaiters:
+		case <-ctx.Done():
+		}
+	}
+	for _, w := range append(u.overloaded.stop(), u.backlogged.stop()...) {
+		w.resume(ErrStopped)
+	}
+}
+
+func (u *Uploads) dispatch(now time.Time) (hasWaiters bool) {
+	for _, w := range append(u.overloaded.release(now), u.backlogged.release(now)...) {
+		w.resume(w.err)
+	}
+	return u.overloaded.waitingCount.Load()+u.backlogged.waitingCount.Load() > 0
+}

@@ -1,0 +1,183 @@
+package transport
+
+import (
+	"golang.org/x/net/http2"
+)
+
+// A connection whose streams start with narrowWindowBytes sends the rest of a large request only once that is admitted.
+// A refused write then does not cross the link, and a renewal waits behind no others than the admitted ones (journal/upload-admission.md).
+const (
+	// narrowWindowBytes fits the reads and the usual writes, which thus need no further round trip.
+	narrowWindowBytes = 2 << 10
+	// A connection has a backlog while its client has started minBacklogCount more requests than it has completed.
+	minBacklogCount = 32
+	// It gets the narrow window after backlogSweepCount such sweeps, and keeps that for narrowSweepCount sweeps after the last reason.
+	backlogSweepCount = 2
+	narrowSweepCount  = 8
+	// maxUploadSweepCount ends an admitted upload's hold on the UploadGate, so that a client that stops sending blocks no others.
+	maxUploadSweepCount = 4
+)
+
+// UploadGate decides when a client may send a large request of the paths in Config.UploadPaths.
+type UploadGate interface {
+	// IsLimited reports whether all connections need the narrow window.
+	IsLimited() bool
+	// Admit calls resume once, possibly before it returns. Without an error, one call of release follows. None of the three may block.
+	Admit(call *Call, byteCount int, resume func(release ReleaseFunc, err error))
+}
+
+// ReleaseFunc ends the hold of an upload. isUsed is false if its call was refused, canceled or too slow.
+type ReleaseFunc = func(isUsed bool)
+
+// uploadPhase only advances.
+type uploadPhase uint8
+
+const (
+	uploadUnseen uploadPhase = iota
+	// uploadWaiting lasts until the UploadGate answers.
+	uploadWaiting
+	uploadAllowed
+)
+
+// uploadState belongs to a connection.
+type uploadState struct {
+	// withheldBytes is what SETTINGS_INITIAL_WINDOW_SIZE lacks of streamWindowBytes. The client has that much less than
+	// Call.receiveWindow, which is still the limit, because input may be under way when the setting changes.
+	withheldBytes int
+	// incompleteCount counts the unary calls that lack a part of their request, and minIncompleteCount is its minimum since the last sweep.
+	incompleteCount, minIncompleteCount int
+	backlogSweeps, remainingSweeps      int
+	// mayHaveHolds is set if a call may have an uploadHold.
+	mayHaveHolds bool
+}
+
+// uploadHold is an admitted upload's share of the UploadGate.
+type uploadHold struct {
+	release ReleaseFunc
+	// sweepCount needs the mutex of the connection.
+	sweepCount int
+}
+
+// ReleaseUpload ends the hold, if any, of the call's request on the UploadGate, and counts that request as used.
+func (c *Call) ReleaseUpload() { c.endUploadHold(true) }
+
+func (c *Call) endUploadHold(isUsed bool) {
+	if c.uploadHold.Load() != nil {
+		if hold := c.uploadHold.Swap(nil); hold != nil {
+			hold.release(isUsed)
+		}
+	}
+}
+
+// setIncomplete counts a unary call from its headers until its request is complete or its stream closes.
+func (c *connection) setIncomplete(call *Call, isIncomplete bool) {
+	switch u := &c.uploads; {
+	case isIncomplete == call.isIncomplete:
+	case isIncomplete:
+		u.incompleteCount++
+	default:
+		u.incompleteCount--
+		u.minIncompleteCount = min(u.minIncompleteCount, u.incompleteCount)
+	}
+	call.isIncomplete = isIncomplete
+}
+
+// requestRemainder lets the client send the rest of a unary request of length bytes, or reports that admitUpload must decide that.
+func (c *connection) requestRemainder(call *Call, length int) (needsAdmission bool) {
+	// Some clients send no frame without a window, not even an empty one that ends the stream.
+	if length < c.getAllowedBytes(call) || call.uploadPhase == uploadWaiting {
+		return false
+	}
+	if call.uploadPhase == uploadUnseen && call.method.isUpload && c.uploads.withheldBytes > 0 && length > prefixBytes {
+		call.uploadPhase = uploadWaiting
+		return true
+	}
+	c.extendReceiveWindow(call, length)
+	return false
+}
+
+// admitUpload releases mutex while it calls the UploadGate.
+func (c *connection) admitUpload(call *Call) {
+	length := call.getRequestLength()
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	c.server.config.UploadGate.Admit(call, length, func(release ReleaseFunc, err error) {
+		c.mutex.Lock()
+		defer c.unlockAndScheduleFlush()
+		// A request that was under way may have arrived meanwhile. Its handler has then started, and alone answers it.
+		isWaiting := call.isIncomplete
+		switch call.uploadPhase = uploadAllowed; {
+		case isWaiting && err == nil:
+			call.uploadHold.Store(&uploadHold{release: release})
+			c.uploads.mayHaveHolds = true
+			c.extendReceiveWindow(call, length)
+			c.hasUrgentOutput = c.hasUrgentOutput || c.output != nil
+		case isWaiting:
+			c.endStream(call, call.encodeTrailers(err))
+		case err == nil:
+			release(false)
+		}
+	})
+}
+
+// getRequestLength returns the length of the first message in input, or 0 if that is too large.
+func (c *Call) getRequestLength() int {
+	length, _ := getMessageLength(c.input, c.getMaxMessageBytes())
+	return length
+}
+
+// adjustInitialWindow runs in each sweep, and when the connection starts.
+func (c *connection) adjustInitialWindow() {
+	u := &c.uploads
+	if u.backlogSweeps++; u.minIncompleteCount < minBacklogCount {
+		u.backlogSweeps = 0
+	}
+	u.minIncompleteCount = u.incompleteCount
+	if u.remainingSweeps = max(u.remainingSweeps-1, 0); c.server.areUploadsLimited.Load() || u.backlogSweeps >= backlogSweepCount {
+		u.remainingSweeps = narrowSweepCount
+	}
+	switch {
+	case c.phase >= phaseClosing || c.server.config.UploadGate == nil:
+	case u.withheldBytes == 0 && u.remainingSweeps > 0:
+		c.narrowInitialWindow()
+	case u.withheldBytes > 0 && u.remainingSweeps == 0:
+		u.withheldBytes = 0
+		c.writeSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes})
+	}
+}
+
+// narrowInitialWindow returns to the open streams what the setting takes from them, except to the requests that have not begun.
+func (c *connection) narrowInitialWindow() {
+	c.uploads.withheldBytes = streamWindowBytes - narrowWindowBytes
+	c.writeSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: narrowWindowBytes})
+	for call := range c.streams.All {
+		if call.stream != nil || len(call.input) > 0 {
+			call.uploadPhase = uploadAllowed
+			c.extendReceiveWindow(call, call.getRequestLength())
+		}
+	}
+}
+
+// ageUploadHolds runs in each sweep.
+func (c *connection) ageUploadHolds() {
+	if !c.uploads.mayHaveHolds {
+		return
+	}
+	c.uploads.mayHaveHolds = false
+	for call := range c.streams.All {
+		if hold := call.uploadHold.Load(); hold != nil {
+			c.uploads.mayHaveHolds = true
+			if hold.sweepCount++; hold.sweepCount > maxUploadSweepCount {
+				call.endUploadHold(false)
+			}
+		}
+	}
+}
+
+// updateUploadLimit runs before each sweep. A connection is swept for as long as its window is narrow.
+func (s *Server) updateUploadLimit() {
+	isLimited := s.config.UploadGate != nil && s.config.UploadGate.IsLimited()
+	if wasLimited := s.areUploadsLimited.Swap(isLimited); isLimited && !wasLimited {
+		s.visitConnections((*connection).startSweeps)
+	}
+}

@@ -1,0 +1,213 @@
+package transport
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+var errUploadRefused = status.Error(codes.ResourceExhausted, "refused")
+
+type upload struct {
+	byteCount int
+	resume    func(ReleaseFunc, error)
+}
+
+// manualGate leaves each decision to the test.
+type manualGate struct {
+	isLimited atomic.Bool
+	uploads   chan upload
+}
+
+func (g *manualGate) IsLimited() bool { return g.isLimited.Load() }
+
+func (g *manualGate) Admit(_ *Call, byteCount int, resume func(ReleaseFunc, error)) {
+	g.uploads <- upload{byteCount, resume}
+}
+
+// admitNext returns the channel that gets the argument of release.
+func (g *manualGate) admitNext() <-chan bool {
+	released := make(chan bool, 2)
+	(<-g.uploads).resume(func(isUsed bool) { released <- isUsed }, nil)
+	return released
+}
+
+func startGatedFixture(t *testing.T) (*fixture, *manualGate) {
+	gate := &manualGate{uploads: make(chan upload, 1000)}
+	return startFixture(t, func(config *Config) { config.UploadGate, config.UploadPaths = gate, []string{asyncPath, heldPath} }), gate
+}
+
+// expectInitialWindow skips the updates of windows.
+func (c *rawClient) expectInitialWindow(expected uint32) {
+	c.t.Helper()
+	for {
+		frame, err := c.ReadFrame()
+		require.NoError(c.t, err)
+		if frame.Header().Type != http2.FrameWindowUpdate {
+			window, _ := frame.(*http2.SettingsFrame).Value(http2.SettingInitialWindowSize)
+			require.Equal(c.t, expected, window)
+			return
+		}
+	}
+}
+
+func (c *rawClient) readWindowIncrement(streamID uint32) int {
+	c.t.Helper()
+	frame, err := c.ReadFrame()
+	require.NoError(c.t, err)
+	require.Equal(c.t, http2.FrameWindowUpdate, frame.Header().Type)
+	require.Equal(c.t, streamID, frame.Header().StreamID)
+	return int(frame.(*http2.WindowUpdateFrame).Increment)
+}
+
+// expectNoFrame is expectIdle that does not skip the updates of windows.
+func (c *rawClient) expectNoFrame() {
+	c.t.Helper()
+	c.check(c.WriteSettings())
+	frame, err := c.ReadFrame()
+	require.NoError(c.t, err)
+	require.Equal(c.t, http2.FrameSettings, frame.Header().Type)
+}
+
+func dialNarrowed(t *testing.T) (*fixture, *manualGate, *rawClient) {
+	f, gate := startGatedFixture(t)
+	c := f.dialRaw()
+	gate.isLimited.Store(true)
+	c.expectInitialWindow(narrowWindowBytes)
+	return f, gate, c
+}
+
+// startUpload sends what the narrow window allows, and returns the rest.
+func (c *rawClient) startUpload(id uint32, path string) (remainder []byte) {
+	request := addPrefix(make([]byte, 10_000))
+	c.check(c.openStream(id, path), c.WriteData(id, false, request[:narrowWindowBytes]))
+	return request[narrowWindowBytes:]
+}
+
+func TestRefusedUploadGetsNoWindow(t *testing.T) {
+	_, gate, c := dialNarrowed(t)
+	c.startUpload(1, asyncPath)
+	waiting := <-gate.uploads
+	require.Equal(t, 10_000+prefixBytes, waiting.byteCount)
+	c.expectNoFrame()
+	waiting.resume(nil, errUploadRefused)
+	c.expect("status 8", "RST_STREAM NO_ERROR")
+
+	gate.isLimited.Store(false)
+	c.expectInitialWindow(streamWindowBytes)
+}
+
+func TestAdmittedUploadGetsItsWindowAndIsReleasedOnce(t *testing.T) {
+	f, gate, c := dialNarrowed(t)
+	remainder := c.startUpload(1, heldPath)
+	released := gate.admitNext()
+	require.Greater(t, c.readWindowIncrement(1), len(remainder))
+	c.check(c.WriteData(1, true, remainder))
+	call := <-f.held
+	call.ReleaseUpload()
+	call.Finish(new([]byte), nil)
+	require.Len(t, released, 1)
+}
+
+func TestUnfinishedUploadIsReleasedAsUnused(t *testing.T) {
+	_, gate, c := dialNarrowed(t)
+	c.startUpload(1, asyncPath)
+	require.False(t, <-gate.admitNext(), "the client has stopped sending")
+	c.readWindowIncrement(1)
+
+	c.startUpload(3, asyncPath)
+	c.check(c.WriteRSTStream(3, http2.ErrCodeCancel))
+	c.expectNoFrame()
+	require.False(t, <-gate.admitNext(), "the client has canceled the call")
+	c.expectNoFrame()
+}
+
+func TestUploadThatWasUnderWayIsNotRefusedAfterItsHandlerStarts(t *testing.T) {
+	f, gate, c := dialNarrowed(t)
+	c.check(c.WriteData(1, true, c.startUpload(1, heldPath)))
+	call := <-f.held
+	(<-gate.uploads).resume(nil, errUploadRefused)
+	call.Finish(new([]byte), nil)
+	c.expect("HEADERS", "DATA 5", "status 0")
+}
+
+func TestNarrowWindowDelaysNoOtherCall(t *testing.T) {
+	f, gate := startGatedFixture(t)
+	c := f.dialRaw()
+	c.check(c.openStream(1, streamPath))
+	c.expect("HEADERS")
+	gate.isLimited.Store(true)
+	c.expectInitialWindow(narrowWindowBytes)
+	require.Equal(t, streamWindowBytes-narrowWindowBytes, c.readWindowIncrement(1), "an open stream")
+	c.check(c.openStream(3, streamPath))
+	require.Equal(t, streamWindowBytes-narrowWindowBytes, c.readWindowIncrement(3), "a new stream")
+	c.expect("HEADERS")
+	remainder := c.startUpload(5, unaryPath)
+	require.Greater(t, c.readWindowIncrement(5), len(remainder), "a large request of another path")
+	c.check(c.startCall(7, heldPath, "small"))
+	call := <-f.held
+	c.expectNoFrame()
+	call.Finish(new([]byte), nil)
+	require.Empty(t, gate.uploads)
+}
+
+func TestConnectionWithBacklogOfRequestsGetsNarrowWindow(t *testing.T) {
+	f, _ := startGatedFixture(t)
+	other, c := f.dialRaw(), f.dialRaw()
+	for index := range uint32(minBacklogCount) {
+		c.check(c.openStream(2*index+1, asyncPath))
+	}
+	c.expectInitialWindow(narrowWindowBytes)
+	other.expectNoFrame()
+	c.check(c.WriteRSTStream(1, http2.ErrCodeCancel))
+	c.expectInitialWindow(streamWindowBytes)
+}
+
+// grpc-go checks the windows, and a stream that lacks an update hangs.
+func TestCallsCompleteWhileTheInitialWindowChanges(t *testing.T) {
+	f, gate := startGatedFixture(t)
+	conn, random := f.dial(), rand.New(rand.NewPCG(1, 2))
+	sizes := append([]int{narrowWindowBytes - prefixBytes - 1, narrowWindowBytes - prefixBytes, narrowWindowBytes}, payloadSizes...)
+	var callers sync.WaitGroup
+	for index := range 2 * len(sizes) {
+		callers.Go(func() {
+			request, response := bytes.Repeat([]byte{byte(index)}, sizes[index/2]), []byte(nil)
+			stream, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, streamPath)
+			for count := 0; count < 20 && assert.NoError(t, err); count++ {
+				if index%2 == 0 {
+					err = conn.Invoke(t.Context(), asyncPath, &request, &response)
+				} else if err = stream.SendMsg(&request); err == nil {
+					err = stream.RecvMsg(&response)
+				}
+				assert.True(t, bytes.Equal(request, response))
+			}
+		})
+	}
+	done := make(chan struct{})
+	go func() { callers.Wait(); close(done) }()
+	for timeout := time.After(2 * testTimeout); ; {
+		select {
+		case waiting := <-gate.uploads:
+			waiting.resume(func(bool) {}, nil)
+		case <-time.After(time.Duration(random.IntN(2000)) * time.Microsecond):
+			f.server.visitConnections(func(c *connection) {
+				c.uploads.remainingSweeps = 2 * random.IntN(2)
+				c.adjustInitialWindow()
+			})
+		case <-timeout:
+			t.Fatal("the calls have not completed")
+		case <-done:
+			return
+		}
+	}
+}
