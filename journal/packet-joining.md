@@ -59,4 +59,8 @@ Leaving input in the socket would save further acknowledgements, and [has failed
 The delay is proportional to the queue, so a queue that joining cannot remove costs a bounded multiple. A client or member without CPU time looks like a queue too, and fewer packets also help there.
 With a factor of 8 the queue settled at 9 ms and the delay at 48 ms, and writes had 85 / 116. With 16 they had 82 / 116.
 
+**The first version tolerated a queue of 3 ms at any load.** On seven VMs it removed the failures of one member's share of 40,000 services, but it also engaged at the reference load, on six members.
+Reads then took 88 ms instead of 67 at p50, and writes gained nothing. Below 36,000 reads and events a second a member now tolerates 20 ms.
+The saving for each connection is the same at both loads, so it could not tell them apart.
+
 Only the responses to reads, and watch responses with events, wait. Any other frame sends them along, and so do 16 KiB of output. A stale read that is answered on arrival does not wait.

@@ -42,7 +42,6 @@ type flushQueue struct {
 
 	mutex                  sync.Mutex
 	urgent, spaced, joined flushList
-	pushCount              int
 	flusherCount           int
 	nextWriteAt            time.Time
 	// hasTimer is set while a timer will start a flusher for the joined, spaced and deferred entries.
@@ -97,7 +96,6 @@ func (q *flushQueue) push(c *connection, priority flushPriority, isDeferred bool
 		list, isDeferred, c.joinedAt = &q.joined, true, now
 	}
 	list.entries = append(list.entries, flushEntry{c, now})
-	q.pushCount++
 	switch {
 	case q.flusherCount > 0:
 	case isDeferred:
@@ -105,14 +103,6 @@ func (q *flushQueue) push(c *connection, priority flushPriority, isDeferred bool
 	case priority == priorityUrgent || !q.hasTimer:
 		q.startFlusher()
 	}
-}
-
-// takePushCount locks mutex, and returns the number of entries since its last call.
-func (q *flushQueue) takePushCount() (pushCount int) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	pushCount, q.pushCount = q.pushCount, 0
-	return pushCount
 }
 
 func (q *flushQueue) startFlusher() {

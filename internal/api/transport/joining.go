@@ -2,6 +2,7 @@ package transport
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -10,9 +11,12 @@ import (
 // A link that is limited by packets carries more if the reads and events of one connection share them.
 // They wait for that in proportion to the link's queue. journal/packet-joining.md has the measurements.
 const (
-	// The join delay approaches joinDelayFactor times the part of the queue's delay that exceeds toleratedQueueDelay.
-	toleratedQueueDelay = 3 * time.Millisecond
-	joinDelayFactor     = 16
+	// The join delay approaches joinDelayFactor times the part of the queue's delay that is not tolerated.
+	joinDelayFactor = 16
+	// Below busyMessageRate joinable messages a second, which is above a member's share of the reference load,
+	// a short queue is only the burst of one commit. Joining would delay the reads and gain the writes nothing.
+	busyMessageRate                              = 36_000
+	toleratedQueueDelay, toleratedBusyQueueDelay = 20 * time.Millisecond, 3 * time.Millisecond
 	// Each sweep divides the distance to that value by one of these. The queue is gone as soon as the delay
 	// suffices, so a fast decrease would oscillate.
 	joinIncreaseDivisor, joinDecreaseDivisor = 4, 16
@@ -22,8 +26,8 @@ const (
 	maxJoinDelay = 100 * time.Millisecond
 	// maxJoinedBytes is the output at which its bytes cost more than its packet.
 	maxJoinedBytes = 16 << 10
-	// Below minProbedWriteCount queued writes in a sweep, the packets of this server fill no link.
-	minProbedWriteCount = 500
+	// Below minProbedMessageRate, the packets of this server fill no link.
+	minProbedMessageRate = 2000
 	// minProbeCount is the number of connections that a measurement needs.
 	minProbeCount = 8
 )
@@ -40,7 +44,10 @@ type JoinableMessage interface {
 func (s *Server) GetJoinDelay() time.Duration { return time.Duration(s.flushes.joinDelay.Load()) }
 
 // markJoinable lets the output after its first startLength bytes wait.
-func (w *writer) markJoinable(startLength int) { w.joinableBytes += w.getOutputLength() - startLength }
+func (c *connection) markJoinable(startLength int) {
+	c.joinableBytes += c.getOutputLength() - startLength
+	c.server.joining.messageCount.Add(1)
+}
 
 // canJoinOutput reports whether all that the connection has to send may wait for the join delay.
 func (c *connection) canJoinOutput() bool {
@@ -100,8 +107,11 @@ func (c *connection) takeQueueDelay(now time.Time) (delay time.Duration, isMeasu
 	return max(p.roundTrip-c.getSendState().minRoundTrip, 0), true
 }
 
-// joinController sets the join delay. It belongs to the goroutine of the sweeps.
+// joinController sets the join delay. Except for messageCount, it belongs to the goroutine of the sweeps.
 type joinController struct {
+	// messageCount counts the joinable messages since adjustedAt.
+	messageCount atomic.Int64
+	adjustedAt   time.Time
 	// probed holds the connections of the last sweep's probes, grouped by host.
 	probed [][]queueProber
 	// hostCount includes the hosts that were not probed.
@@ -112,8 +122,9 @@ type joinController struct {
 // adjustJoinDelay runs once in each sweep.
 func (s *Server) adjustJoinDelay(now time.Time) {
 	j := &s.joining
-	s.flushes.joinDelay.Store(int64(j.adjustDelay(j.measureQueueDelay(now))))
-	if j.probed = nil; s.flushes.takePushCount() < minProbedWriteCount {
+	messageRate := float64(j.messageCount.Swap(0)) / now.Sub(j.adjustedAt).Seconds()
+	s.flushes.joinDelay.Store(int64(j.adjustDelay(j.measureQueueDelay(now), messageRate)))
+	if j.adjustedAt, j.probed = now, nil; messageRate < minProbedMessageRate {
 		return
 	}
 	var selected [][]sendStateSource
@@ -156,8 +167,12 @@ func getLowerMedian(delays []time.Duration) time.Duration {
 }
 
 // adjustDelay returns the join delay. It needs a queue in two consecutive sweeps, so that one pause or burst delays nothing.
-func (j *joinController) adjustDelay(queueDelay time.Duration) time.Duration {
-	target := min(joinDelayFactor*max(min(queueDelay, j.lastQueueDelay)-toleratedQueueDelay, 0), maxJoinDelay)
+func (j *joinController) adjustDelay(queueDelay time.Duration, messageRate float64) time.Duration {
+	toleratedDelay := toleratedQueueDelay
+	if messageRate >= busyMessageRate {
+		toleratedDelay = toleratedBusyQueueDelay
+	}
+	target := min(joinDelayFactor*max(min(queueDelay, j.lastQueueDelay)-toleratedDelay, 0), maxJoinDelay)
 	if j.lastQueueDelay = queueDelay; target > j.delay {
 		j.delay += (target - j.delay) / joinIncreaseDivisor
 	} else {

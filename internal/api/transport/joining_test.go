@@ -41,18 +41,23 @@ func TestQueueDelayNeedsMostHosts(t *testing.T) {
 
 func TestJoinDelayFollowsOnlyALastingQueue(t *testing.T) {
 	var controller joinController
+	messageRate := float64(busyMessageRate)
 	settle := func(queueDelay time.Duration) (joinDelay time.Duration) {
 		for range 200 {
-			joinDelay = controller.adjustDelay(queueDelay)
+			joinDelay = controller.adjustDelay(queueDelay, messageRate)
 		}
 		return joinDelay
 	}
-	require.Zero(t, settle(toleratedQueueDelay))
-	require.Zero(t, controller.adjustDelay(time.Second), "one pause")
-	require.Zero(t, controller.adjustDelay(0))
-	require.InDelta(t, joinDelayFactor*time.Millisecond, settle(toleratedQueueDelay+time.Millisecond), float64(time.Microsecond))
+	require.Zero(t, settle(toleratedBusyQueueDelay))
+	require.Zero(t, controller.adjustDelay(time.Second, messageRate), "one pause")
+	require.Zero(t, controller.adjustDelay(0, messageRate))
+	require.InDelta(t, joinDelayFactor*time.Millisecond, settle(toleratedBusyQueueDelay+time.Millisecond), float64(time.Microsecond))
 	require.InDelta(t, maxJoinDelay, settle(time.Second), float64(time.Microsecond))
 	require.Zero(t, settle(0))
+
+	messageRate--
+	require.Zero(t, settle(toleratedQueueDelay))
+	require.InDelta(t, maxJoinDelay, settle(time.Second), float64(time.Microsecond))
 }
 
 func TestProbeTravelsWithAResponseAndIsTimed(t *testing.T) {
