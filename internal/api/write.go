@@ -56,7 +56,7 @@ func startCommand(call asyncCall, proposal *command.Command) error {
 	w.applyCost, w.proposal.ClientAddress = demand[admission.Apply], call.server.getRecordedAddress(call.Context, proposal)
 	w.admit(demand, admission.StoreSlots, w)
 	// A write that waits for its own caller's share must not hold back the uploads of others.
-	if !call.server.uploads.ObserveWrite(demand[admission.LogSpace]) {
+	if call.transport != nil && !call.server.uploads.ObserveWrite(demand[admission.LogSpace]) {
 		call.releaseUpload()
 	}
 	return nil

@@ -38,4 +38,5 @@ and a member went from 5,000 requests and proposals in one logged interval to 40
 
 One stock client renewed 1,000 leases with a TTL of 5 s, and kept 3,000 puts of 10 KB in flight. With a small share of a machine at a load average of 150-250, it lost 702-982 leases in four runs, and 989 with release 0.3.
 With a fair share neither release lost any, nor did a run that sent the puts through a second client.
-*Inferred from grpc-go's writer:* it sends one message of each stream in turn, so on a connection with a backlog each renewal waits for all puts.
+grpc-go sends one message of each stream in turn, so on a connection with a backlog each renewal waited for all puts. A link of 40 Mbit/s reproduces it on idle cores.
+That is fixed: such a connection [sends only the admitted puts](../upload-admission.md). `TestConnectionWithBacklogOfRequestsGetsNarrowWindow` covers it.
