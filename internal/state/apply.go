@@ -125,7 +125,7 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	a.batch, a.query.reader, a.uncommittedStepCount = batch, batch, 0
 	a.observeSizes()
 	batch.LimitEvents(a.eventLimit - a.eventBytes)
-	batch.ReserveEvents(countCommands(entries))
+	batch.ReserveEvents(estimateEventCount(entries))
 	for i, responseBytes := 0, int64(0); i < len(entries) && responseBytes < maxCommitResponseBytes && a.uncommittedStepCount < maxUncommittedSteps; i++ {
 		if err := a.applyEntry(&entries[i], applied); err != nil {
 			return err
@@ -164,10 +164,12 @@ func (m *Machine) commitEntries(entries []Entry, applied *Applied) error {
 	return nil
 }
 
-func countCommands(entries []Entry) (count int) {
+func estimateEventCount(entries []Entry) (count int) {
 	for _, entry := range entries {
 		for _, batch := range entry.Batches {
-			count += len(batch.Commands)
+			for index := range batch.Commands {
+				count += max(len(batch.Commands[index].Txn.GetSuccess()), 1)
+			}
 		}
 	}
 	return count

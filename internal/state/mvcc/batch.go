@@ -50,7 +50,7 @@ var _ Reader = (*Batch)(nil)
 // writeBuffers holds what has not been spilled. Batches reuse it.
 type writeBuffers struct {
 	rows *pebble.Batch
-	// committedRows belongs to the last insertion. Each Commit swaps it with rows.
+	// committedRows belongs to the last insertion. Each insertion swaps it with rows.
 	committedRows *pebble.Batch
 	// pending holds the newest unspilled version of each changed key.
 	pending        []keyVersion
@@ -83,6 +83,7 @@ func (s *Store) NewBatch() (*Batch, error) {
 	defer current.release()
 	b := &Batch{writeBuffers: &s.writeBuffers, queue: current.deletions}
 	b.reader = reader{store: s, source: writerSource{s.newWaitingSource(s.database), b}, committedState: current.committedState, counts: current.counts, batch: b}
+	b.helpers, b.copyTaskBytes = newHelperPool(&s.options), s.limits.copyTaskBytes
 	b.resetMetadata()
 	return b, nil
 }
@@ -176,7 +177,10 @@ func (b *Batch) writeVersion(key []byte, current, previous version) error {
 	b.lastEvent = current.getEventID()
 
 	// A key with an uncompacted tombstone is in its bucket's weight, so a lock that is reacquired causes no split.
-	b.store.counter.recordEvent(&entry, previous.revision > max(b.stats.CompactedRevision, 0))
+	counter, oversizedCount := b.store.counter, len(b.store.counter.oversized)
+	if counter.recordEvent(&entry, previous.revision > max(b.stats.CompactedRevision, 0)); len(counter.oversized) > oversizedCount {
+		b.startEarlyScan(counter.oversized[oversizedCount])
+	}
 	b.updateStats(key, &current, &previous)
 	if b.pipeline == nil {
 		b.setPending(key, current)
@@ -188,7 +192,7 @@ func (b *Batch) writeVersion(key []byte, current, previous version) error {
 	if isFull := b.rows.Len() >= b.store.limits.spillBytes; isFull && b.pipeline != nil {
 		return b.spillInBackground()
 	} else if isFull {
-		return b.spill()
+		return b.startSpill()
 	} else if len(b.chunk) >= b.store.limits.chunkBytes {
 		return b.finishChunk()
 	}
@@ -251,10 +255,43 @@ func (b *Batch) spill() error {
 	return nil
 }
 
+// startSpill is spill, except that the rows are inserted on another goroutine.
+func (b *Batch) startSpill() error {
+	if err := b.splitEarly(); err != nil {
+		return err
+	}
+	size, err := b.startInsertingRows(false)
+	if err != nil {
+		return err
+	}
+	b.source = writerSource{b.store.newWaitingSource(b.store.database), b}
+	return b.store.paceWrites(size)
+}
+
+// splitEarly splits the oversized buckets, if that needs no spill.
+func (b *Batch) splitEarly() error {
+	if len(b.store.counter.oversized) == 0 || !b.canSplitBeforeSpill() {
+		return nil
+	}
+	return b.store.counter.splitBeforeSpill(&b.reader)
+}
+
+// startInsertingRows passes the buffered rows to a new insertion, and returns their size.
+func (b *Batch) startInsertingRows(needsSnapshot bool) (size int, err error) {
+	if err := errors.Join(b.finishChunk(), b.store.waitForInsertion()); err != nil {
+		return 0, err
+	}
+	size, b.rows, b.committedRows = b.rows.Len(), b.committedRows, b.rows
+	b.store.insertInBackground(b.committedRows, needsSnapshot)
+	b.releasePending()
+	return size, nil
+}
+
 // releasePending moves the pending changes to the head cache. Their rows must
 // be in Pebble or in the last insertion.
 func (b *Batch) releasePending() {
-	b.store.updateHeads(b.pending)
+	b.updatePendingHeads()
+	b.finishEventCopies()
 	for index := range b.pending {
 		delete(b.pendingIndexes, string(b.pending[index].key))
 	}
@@ -331,10 +368,8 @@ func (b *Batch) commit() error {
 	if err := store.Err(); err != nil {
 		return err
 	}
-	if len(counter.oversized) > 0 && len(counter.leases.tracked) == 0 && len(b.deletions) == 0 {
-		if err := counter.splitBeforeSpill(&b.reader); err != nil {
-			return err
-		}
+	if err := b.splitEarly(); err != nil {
+		return err
 	}
 	if len(counter.oversized) > 0 {
 		if err := b.spill(); err != nil {
@@ -350,13 +385,11 @@ func (b *Batch) commit() error {
 	if err := errors.Join(b.rows.Apply(&b.lateRows, nil), b.rows.Apply(b.metadata, nil), b.rows.Set([]byte{tableState}, encodeState(b.committedState), nil)); err != nil {
 		return err
 	}
-	if err := errors.Join(b.finishChunk(), store.waitForInsertion()); err != nil {
+	size, err := b.startInsertingRows(true)
+	if err != nil {
 		return err
 	}
-	size := b.rows.Len()
-	b.rows, b.committedRows, b.hasSpilledMetadata = b.committedRows, b.rows, false
-	store.startInsertion(b.committedRows)
-	b.releasePending()
+	b.hasSpilledMetadata = false
 	store.updateHeads(b.lateTombstones)
 	store.publish(b.committedState)
 	if err := store.paceWrites(size); err != nil {
@@ -377,6 +410,8 @@ func (b *Batch) Close() {
 	if b.hasSpilledMetadata || b.stats.Revision != b.store.Revision() {
 		_ = b.store.fail(errAbandonedBatch) // The failure is reported through Err.
 	}
+	b.store.counter.cancelEarlyScans()
+	b.finishEventCopies()
 	b.closeMetadataIterator()
 	_ = b.metadata.Close() // It fails only if the batch is already closed.
 	b.store.writerMutex.Unlock()

@@ -16,6 +16,8 @@ type counter struct {
 	leases   leaseCounter
 	// oversized holds the starts of the buckets to split at the next Commit.
 	oversized [][]byte
+	// earlyScans has some of those buckets, by their slots.
+	earlyScans map[*keyListSlot]*earlyScan
 	// unspilled holds the changes to the tree whose rows are not in Pebble yet.
 	unspilled []countChange
 	// eventCount is the number of events recorded since the tree was loaded.
@@ -100,61 +102,9 @@ func (c *counter) applyChange(key []byte, added bucketStats) {
 }
 
 func (c *counter) clearUnspilled() {
+	c.cancelEarlyScans()
 	clear(c.unspilled)
 	c.unspilled = c.unspilled[:0]
-}
-
-// splitBeforeSpill is splitOversized for a reader that lacks the unspilled rows. It cuts the buckets
-// as Pebble has them and repeats their changes, so that the writer need not wait for an insertion.
-// It leaves the buckets that those changes make oversized again, and requires that no lease is tracked.
-func (c *counter) splitBeforeSpill(r *reader) error {
-	slots := make(map[*keyListSlot]bool, len(c.oversized))
-	for _, start := range c.oversized {
-		node, _ := c.root.findNode(start)
-		slots[node.keys] = true
-	}
-	if err := c.splitOversized(r); err != nil {
-		return err
-	}
-	for _, change := range c.unspilled {
-		if slots[change.slot] {
-			c.applyChange(change.key, change.added)
-		}
-	}
-	return nil
-}
-
-// splitOversized scans each oversized bucket and cuts it into buckets of at
-// most limits.bucketWeight keys. A scan is paid for by as many creations.
-func (c *counter) splitOversized(r *reader) error {
-	for _, start := range c.oversized {
-		old, end := c.root.findBucket(start)
-		pieces := []bucket{{start, bucketStats{lastChange: old.lastChange}}}
-		var lastPrefix []byte
-		c.leases.forgetBucket(start)
-		err := scanHeads(r.source, keyRange{start, end}, r.stats.Revision, func(cursor *indexCursor) (bool, error) {
-			if pieces[len(pieces)-1].weight == c.limits.bucketWeight {
-				separator := getSeparator(decodeKey(lastPrefix), decodeKey(cursor.prefix))
-				pieces = append(pieces, bucket{separator, bucketStats{lastChange: old.lastChange}})
-			}
-			piece := &pieces[len(pieces)-1]
-			piece.weight++
-			if r.deletions.isRowLive(cursor, r.stats.Revision) {
-				piece.count++
-				if counts := c.leases.tracked[cursor.header.getLease()]; counts != nil {
-					counts.add(piece.start, 1)
-				}
-			}
-			lastPrefix = append(lastPrefix[:0], cursor.prefix...)
-			return true, nil
-		})
-		if err != nil {
-			return err
-		}
-		c.replaceBuckets(keyRange{start, end}, pieces)
-	}
-	c.oversized = nil
-	return nil
 }
 
 // getSeparator returns the shortest prefix of upper that is above lower.

@@ -144,6 +144,9 @@ var lastGeneration atomic.Uint64
 type countTree struct {
 	root       *countNode
 	generation uint64
+	// lastPath leads from root to the bucket of the last addToBucket, which covers lastKeys. Its nodes are mutable.
+	lastPath []*countNode
+	lastKeys keyRange
 }
 
 func newCountTree(root *countNode) countTree {
@@ -167,21 +170,37 @@ func (t *countTree) makeMutable(n *countNode) *countNode {
 
 // addToBucket adds change to the bucket that contains key, and returns its node.
 func (t *countTree) addToBucket(key []byte, change bucketStats) *countNode {
-	target, _ := t.root.findBucket(key)
-	for link := &t.root; ; {
-		n := t.makeMutable(*link)
-		*link = n
+	if len(t.lastPath) == 0 || !t.lastKeys.contains(key) {
+		t.selectPath(key)
+	}
+	for _, n := range t.lastPath {
 		n.subtree.add(change)
-		switch order := bytes.Compare(target.start, n.start); {
-		case order < 0:
-			link = &n.left
-		case order > 0:
-			link = &n.right
-		default:
-			n.add(change)
-			return n
+	}
+	target := t.lastPath[len(t.lastPath)-1]
+	target.add(change)
+	return target
+}
+
+// selectPath sets lastPath and lastKeys for the bucket that contains key.
+func (t *countTree) selectPath(key []byte) {
+	path, depth, keys := t.lastPath[:0], 0, keyRange{}
+	for n := t.root; n != nil; {
+		if path = append(path, n); bytes.Compare(key, n.start) < 0 {
+			keys.end, n = n.start, n.left
+		} else {
+			keys.start, depth, n = n.start, len(path), n.right
 		}
 	}
+	link := &t.root
+	for index, n := range path[:depth] {
+		*link = t.makeMutable(n)
+		if path[index] = *link; index+1 < depth && path[index+1] == n.left {
+			link = &path[index].left
+		} else {
+			link = &path[index].right
+		}
+	}
+	t.lastPath, t.lastKeys = path[:depth], keys
 }
 
 // clearBuckets records that revision deleted every key in the buckets of n that start in keys.
@@ -204,6 +223,7 @@ func (t *countTree) clearBuckets(n *countNode, keys keyRange, revision int64) *c
 
 // replaceBuckets replaces the buckets that start in keys.
 func (t *countTree) replaceBuckets(keys keyRange, buckets []bucket) {
+	t.lastPath = t.lastPath[:0]
 	left, rest := t.split(t.root, keys.start)
 	var right *countNode
 	if keys.end != nil {

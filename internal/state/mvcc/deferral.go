@@ -120,6 +120,7 @@ func (b *Batch) addDeletion(added deletion, count int64, key, end []byte) {
 }
 
 func (b *Batch) hasChangedInTransaction(keys keyRange) bool {
+	b.finishEventCopies()
 	for index := len(b.events) - 1; b.subrevision > 0 && index >= 0 && b.events[index].Kv.ModRevision == b.stats.Revision; index-- {
 		if event := &b.events[index]; !keys.intersect(newKeyRange(event.Kv.Key, event.RangeEnd)).isEmpty() {
 			return true

@@ -81,6 +81,8 @@ type limits struct {
 	minRewriteAge time.Duration
 	// blobMergeDepth is the number of flushes whose values a compaction merges, at least.
 	blobMergeDepth int
+	// copyTaskBytes of events, and headTaskKeys heads, take much longer than the start of a task in a helperPool.
+	copyTaskBytes, headTaskKeys int
 }
 
 var productionLimits = limits{
@@ -89,6 +91,7 @@ var productionLimits = limits{
 	minIndexSteps: 32, maxIndexSteps: 32 << 10, maxLogEntries: 1 << 20, fileBufferBytes: 256 << 10, minRewriteAge: 10 * time.Second,
 	preloadStepKeys: 16 << 10, hashTaskBuckets: 32, maxMetadataBytes: 512 << 20, maxSkippedKeys: 64, mergeStepBuckets: 256, blobMergeDepth: 256,
 	changeBlockRevisions: 16 << 10, maxChangeBlockBytes: 2 << 20, minChangeIndexBytes: 16 << 20, maxSelectedEvents: 512, firstSeekSteps: 128,
+	copyTaskBytes: 256 << 10, headTaskKeys: 512,
 }
 
 var deterministicLimits = limits{
@@ -97,6 +100,7 @@ var deterministicLimits = limits{
 	minIndexSteps: 4, maxIndexSteps: 64, maxLogEntries: 64, fileBufferBytes: 256,
 	preloadStepKeys: 16, hashTaskBuckets: 2, maxMetadataBytes: 512 << 20, maxSkippedKeys: 3, mergeStepBuckets: 8, blobMergeDepth: 8,
 	changeBlockRevisions: 8, maxChangeBlockBytes: 256, minChangeIndexBytes: 2 << 10, maxSelectedEvents: 16, firstSeekSteps: 8,
+	copyTaskBytes: 1 << 10, headTaskKeys: 4,
 }
 
 // getCompactionConcurrency leaves half of the processors to requests, because a compaction keeps one until the

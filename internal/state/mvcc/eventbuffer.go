@@ -18,6 +18,12 @@ type eventBuffer struct {
 	// droppedRevision is the last revision whose events were dropped, or 0.
 	droppedRevision int64
 	droppedCount    int
+	// uncopied holds the puts that still alias their command, with uncopiedBytes of memory. Until
+	// finishEventCopies, the keys and values of earlier ones belong to the tasks in copyWaits.
+	uncopied                     []*mvccpb.KeyValue
+	uncopiedBytes, copyTaskBytes int
+	helpers                      helperPool
+	copyWaits                    []func()
 }
 
 // ReserveEvents allocates room for count more events at once.
@@ -58,14 +64,40 @@ func (b *eventBuffer) recordEvent(key []byte, current, previous *version) {
 // appendEvent copies the keys and values of event, which may be slices of a whole decompressed
 // batch. Otherwise the event would keep far more memory than its Size.
 func (b *eventBuffer) appendEvent(event Event) {
-	buffer := make([]byte, 0, event.Size())
-	for _, field := range [...]*[]byte{&event.Kv.Key, &event.Kv.Value, &event.RangeEnd, &event.previous.value} {
+	b.events = append(b.events, event)
+	// Only the arguments of Put are known to outlive this call.
+	if added := &b.events[len(b.events)-1]; event.Type != mvccpb.Event_PUT || event.previous.value != nil {
+		copyFields(event.Size(), &added.Kv.Key, &added.Kv.Value, &added.RangeEnd, &added.previous.value)
+		return
+	}
+	b.uncopied, b.uncopiedBytes = append(b.uncopied, event.Kv), b.uncopiedBytes+eventMemoryOverhead+event.Size()
+	if puts := b.uncopied; b.uncopiedBytes >= b.copyTaskBytes {
+		b.copyWaits = append(b.copyWaits, b.helpers.startTask(func() { copyPuts(puts) }))
+		b.uncopied, b.uncopiedBytes = make([]*mvccpb.KeyValue, 0, len(puts)), 0
+	}
+}
+
+func (b *eventBuffer) finishEventCopies() {
+	copyPuts(b.uncopied)
+	waitForTasks(b.copyWaits)
+	b.uncopied, b.uncopiedBytes, b.copyWaits = b.uncopied[:0], 0, nil
+}
+
+func copyPuts(puts []*mvccpb.KeyValue) {
+	for _, put := range puts {
+		copyFields(len(put.Key)+len(put.Value), &put.Key, &put.Value)
+	}
+}
+
+// copyFields moves fields, which have size bytes, into one new buffer.
+func copyFields(size int, fields ...*[]byte) {
+	buffer := make([]byte, 0, size)
+	for _, field := range fields {
 		if start := len(buffer); *field != nil {
 			buffer = append(buffer, *field...)
 			*field = slices.Clip(buffer[start:])
 		}
 	}
-	b.events = append(b.events, event)
 }
 
 // takeEvents returns whole revisions, after a gap event if any were dropped.

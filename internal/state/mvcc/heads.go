@@ -95,6 +95,18 @@ func (s *Store) updateHeads(changes []keyVersion) {
 	})
 }
 
+// updatePendingHeads may take them in any order, because each key is pending once.
+func (b *Batch) updatePendingHeads() {
+	var waits []func()
+	changes, taskKeyCount := b.pending, b.store.limits.headTaskKeys
+	for ; len(changes) >= 2*taskKeyCount; changes = changes[taskKeyCount:] {
+		part := changes[:taskKeyCount]
+		waits = append(waits, b.helpers.startTask(func() { b.store.updateHeads(part) }))
+	}
+	b.store.updateHeads(changes)
+	waitForTasks(waits)
+}
+
 // loadValueThroughCache sets the value of v, the version of key at cursor.
 func (s *Store) loadValueThroughCache(cursor *indexCursor, key []byte, v *version) error {
 	if v.hasValue() {

@@ -33,11 +33,18 @@ type writerSource struct {
 	batch *Batch
 }
 
+func countHiddenSteps(iterator *pebble.Iterator) int {
+	stats := iterator.Stats()
+	return stats.ForwardStepCount[pebble.InternalIterCall] - stepsPerVisibleRow*stats.ForwardStepCount[pebble.InterfaceCall]
+}
+
 // noteHiddenRows records the steps of one of the writer's scans, and reports whether it met many removed rows.
 func (s *Store) noteHiddenRows(iterator *pebble.Iterator) bool {
-	stats := iterator.Stats()
-	iterator.ResetStats()
-	stepCount := stats.ForwardStepCount[pebble.InternalIterCall] - stepsPerVisibleRow*stats.ForwardStepCount[pebble.InterfaceCall]
+	defer iterator.ResetStats()
+	return s.noteHiddenSteps(countHiddenSteps(iterator))
+}
+
+func (s *Store) noteHiddenSteps(stepCount int) bool {
 	if stepCount < minHiddenSteps {
 		return false
 	}

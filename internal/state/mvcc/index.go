@@ -80,9 +80,12 @@ func scanRows(source rowSource, keys keyRange, step func(*indexCursor) (bool, er
 		return err
 	}
 	defer closeIterator(cursor.iterator, &err)
-	if writer, isWriter := source.(writerSource); isWriter {
-		defer writer.batch.store.noteHiddenRows(cursor.iterator)
-		gaps = writer.batch.newGapScan(cursor.iterator, bounds)
+	switch source := source.(type) {
+	case writerSource:
+		defer source.batch.store.noteHiddenRows(cursor.iterator)
+		gaps = source.batch.newGapScan(cursor.iterator, bounds)
+	case *helperSource:
+		defer source.noteHiddenRows(cursor.iterator)
 	}
 	for valid, stepCount := gaps.seekFirst(cursor.iterator), 1; valid && err == nil; stepCount++ {
 		if err = cursor.parseRow(); err == nil {

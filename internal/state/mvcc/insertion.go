@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// insertion applies the last rows of a Commit to Pebble, on another goroutine.
+// insertion applies the last rows of a Commit, or those of a full buffer, to Pebble, on another goroutine.
 // Commit publishes its revision without waiting for it, because the head cache
 // answers most reads, those of the next batch included.
 //
@@ -16,7 +16,7 @@ import (
 type insertion struct {
 	// ticket is the head cache's ticket before it recorded any of the rows.
 	ticket uint64
-	// wait returns a snapshot that ends with the rows. It inserts them itself if
+	// wait returns a snapshot that ends with the rows of a Commit. It inserts them itself if
 	// no other goroutine has begun to.
 	wait func() (*pebble.Snapshot, error)
 }
@@ -24,15 +24,21 @@ type insertion struct {
 // noInsertion is the last insertion while a store opens.
 var noInsertion = &insertion{wait: func() (*pebble.Snapshot, error) { return nil, nil }}
 
-// startInsertion must follow the end of the previous insertion, and precede the
+// startInsertion starts the insertion that the next publish uses.
+func (s *Store) startInsertion(rows *pebble.Batch) { s.insertInBackground(rows, true) }
+
+// insertInBackground must follow the end of the previous insertion, and precede the
 // update of the heads. It resets rows once they are inserted.
-func (s *Store) startInsertion(rows *pebble.Batch) {
+func (s *Store) insertInBackground(rows *pebble.Batch, needsSnapshot bool) {
 	started := &insertion{ticket: s.heads.takeTicket(), wait: sync.OnceValues(func() (*pebble.Snapshot, error) {
 		if !rows.Empty() {
 			defer rows.Reset()
 			if err := s.insertRows(rows); err != nil {
 				return nil, s.fail(err)
 			}
+		}
+		if !needsSnapshot {
+			return nil, nil
 		}
 		return s.database.NewSnapshot(), nil
 	})}
