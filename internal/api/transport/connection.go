@@ -34,6 +34,8 @@ const (
 	// lingerTimeout limits the wait for the client to close. Closing first, with
 	// input unread, would reset the connection and discard the last responses.
 	lingerTimeout = time.Second
+	// maxDeliveryWait extends that wait after a drain, while a slow client has yet to receive those responses.
+	maxDeliveryWait = 20 * time.Second
 )
 
 // phase only advances.
@@ -73,8 +75,10 @@ type connection struct {
 	phase   phase
 	// phaseDeadline, unless zero, ends the handshake or the phase.
 	phaseDeadline time.Time
-	hasSettings   bool
-	hasInputEnded bool
+	// deliveryDeadline is zero unless a drain has ended the last call.
+	deliveryDeadline time.Time
+	hasSettings      bool
+	hasInputEnded    bool
 	// isSwept is set while the connection is in Server.sweeps.
 	isSwept      bool
 	partialInput partialInput
@@ -177,8 +181,18 @@ func (c *connection) refuseNewCalls() {
 
 func (c *connection) closeIfDrained() {
 	if c.phase == phaseDraining && c.streams.Len() == 0 {
-		c.phase = phaseClosing
+		c.phase, c.deliveryDeadline = phaseClosing, time.Now().Add(maxDeliveryWait)
 	}
+}
+
+// isDelivering reports whether closing could discard a response. A host that has been silent for drainPingTimeout
+// is probably gone, unless its receive buffer is full, when it sends nothing either.
+func (c *connection) isDelivering(now time.Time) bool {
+	if !now.Before(c.deliveryDeadline) {
+		return false
+	}
+	state := c.getSendState()
+	return state.outstandingBytes > 0 && (state.isReceiverLimited || state.silentTime < drainPingTimeout)
 }
 
 // fail reports a connection error to the client and cancels all calls.
@@ -248,7 +262,7 @@ func (c *connection) checkTimeouts(now time.Time) {
 	if !c.phaseDeadline.IsZero() && now.After(c.phaseDeadline) {
 		if c.phase == phaseAnnounced {
 			c.refuseNewCalls()
-		} else {
+		} else if !c.isDelivering(now) {
 			c.close()
 		}
 	}
