@@ -78,6 +78,8 @@ type storeHealth struct {
 	// raceTime samples the time from the opening of a position until its entry is known.
 	raceTime latencyEstimator
 	losses   pacing.LossMeter
+	// slowRaceEndedAt is the end of the last race that took as long as a wait for a lock.
+	slowRaceEndedAt time.Duration
 	// slowdown stretches all pacing intervals after a 503. It is at least 1.
 	slowdown    float64
 	throttledAt time.Duration

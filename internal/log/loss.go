@@ -17,6 +17,9 @@ func (p *protocol) observeClaimResponse(result claimResult) (isAnswer bool) {
 	switch s := p.slots[position]; {
 	case errors.Is(result.err, objectstore.ErrExists):
 		isLockWait := pacing.IsLockWait(result.latency, health.raceTime.p95)
+		if isLockWait && (s != nil && s.entry == nil || p.now-result.latency < health.slowRaceEndedAt) {
+			break // The winner was late too, as in a stall of the store.
+		}
 		if health.losses.ObserveLoss(isLockWait); isLockWait && health.losses.IsOftenObstructed() {
 			health.unansweredCount = 0
 			return true // Its latency would postpone every hedge.
@@ -40,6 +43,9 @@ func (p *protocol) observeClaimResponse(result claimResult) (isAnswer bool) {
 func (p *protocol) observeRace(s *slot) {
 	if !s.isOpen || p.isForeign(s.entry.ClaimantID) {
 		return
+	}
+	if pacing.IsLockWait(p.now-s.openedAt, p.health.raceTime.p95) {
+		p.health.slowRaceEndedAt = p.now
 	}
 	p.health.raceTime.observe(p.now - s.openedAt)
 	if s.isRejected {
