@@ -39,6 +39,7 @@ func (m *member) divideResources() (err error) {
 	m.config.Tuning.BufferBytes = int(m.memory.ApplyBytes / 2)
 	// Only a replay fills ApplyBytes, and a member uploads after it has caught up.
 	m.config.Checkpoints.BufferBytes = m.memory.ApplyBytes / 4
+	budget.GrowDescriptorTable()
 	descriptors := budget.GetDescriptors()
 	clientLimits, monitorLimits := m.memory.Clients.LimitConnections(descriptors.ClientCount), budget.Unlimited
 	monitorLimits.ConnectionCount = descriptors.MonitoringCount

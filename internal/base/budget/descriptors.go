@@ -1,6 +1,11 @@
 package budget
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 const (
 	// maxDescriptorLimit stands for a higher or infinite limit.
@@ -9,6 +14,8 @@ const (
 	// listeners, and the files that are being written or uploaded.
 	fixedDescriptorCount = 256
 	minConnectionCount   = 16
+	// descriptorTableSize entries take 512 KiB of the kernel's memory.
+	descriptorTableSize = 1 << 16
 )
 
 // Descriptors divides the process's limit on open files, so that no use can exhaust it for another.
@@ -19,10 +26,25 @@ type Descriptors struct {
 }
 
 // GetDescriptors divides the present limit.
-func GetDescriptors() Descriptors {
+func GetDescriptors() Descriptors { return divideDescriptors(getDescriptorLimit()) }
+
+func getDescriptorLimit() int {
 	limit := syscall.Rlimit{Cur: maxDescriptorLimit}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
-	return divideDescriptors(int(min(limit.Cur, maxDescriptorLimit)))
+	return int(min(limit.Cur, maxDescriptorLimit))
+}
+
+// GrowDescriptorTable has the kernel allocate the process's table of open files now. Linux doubles it on demand, and each
+// time blocks the opening of files and connections for an RCU grace period of about 30 ms, just when many clients arrive.
+func GrowDescriptorTable() {
+	file, err := os.Open(os.DevNull)
+	if err != nil {
+		return // The table then grows on demand.
+	}
+	defer file.Close()
+	if highest, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, min(getDescriptorLimit(), descriptorTableSize)-1); err == nil {
+		_ = unix.Close(highest)
+	}
 }
 
 func divideDescriptors(limit int) Descriptors {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/nilvane/tailrace/internal/api/transport/netpoll"
+	"github.com/nilvane/tailrace/internal/base/budget"
 )
 
 // Dialer opens connections, and reads all of them.
@@ -25,6 +26,7 @@ type Dialer struct {
 // NewDialer returns a Dialer whose connections use TLS unless tlsConfig is nil. With a
 // positive batchInterval, input waits for up to that long, which saves a wake-up for each packet.
 func NewDialer(tlsConfig *tls.Config, batchInterval time.Duration) (*Dialer, error) {
+	budget.GrowDescriptorTable() // The machines that the generator stands for do not wait for each other's dials.
 	d := &Dialer{tlsConfig: tlsConfig}
 	for range max(runtime.GOMAXPROCS(0)/2, 1) {
 		poller, err := netpoll.NewPoller(func() time.Duration { return batchInterval })
