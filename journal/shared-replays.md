@@ -24,9 +24,13 @@ Eight real members at *k* = 5 served after 9 s. Before, none did after 90 s.
 - A replay is *slow* if it advances less than 1.5 times as fast as the log for 2 s, and apply was not what held it back. Only then does a member send reports, once a second. Other replays, and members of 0.4, take no part.
 - A slow replay yields to one that is further behind, unless that one loses ground while it gains.
 - A member that cannot keep up with a peer's entries goes last from then on, and such members take turns. Otherwise two would alternate for ever.
+- So does one that loses ground for 4 s while no peer replays. The others had kept yielding to it: beside a member whose own link carries half of the log, four at *k* = 3 did not end in 180 s on 3 of 24 seeds. They now end in 11-44 s on all 24.
+- A member has a trial at once when its source first gets out of reach, because the source may only have passed entries that both hold. Four members at *k* = 1.5 did not end in 180 s on 3 of 12 seeds. They now end in 28-57 s on 11, and in 155 s on one.
 - A suspension ends when no peer replays, or in a trial after 2-4 s for each slow replay. That time doubles with each failed trial, up to 1-2 minutes. A member whose trial is fast enough simply goes on.
 
 ## Cost
 
-A member that was slow for another reason, such as a busy store, can wait for a trial although its link is its own. With one member whose own link carries half of the log, four others at *k* = 3 ended in 23-43 s.
+A member that was slow for another reason, such as a busy store, can wait for a trial although its link is its own.
+On 35 machines, eight followers with links of their own were slow together while the log ran at 210 positions a second, and some then committed nothing for 14 s.
+An attempt ended a first suspension unless the continuing replay doubled its speed within 4.5 s. Six simulated members on separate links stayed suspended all the same, so it was not kept.
 Without peer links nothing changes: each replay still needs its own copy.

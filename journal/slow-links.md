@@ -52,4 +52,4 @@ Seconds from the start of a wiped member to its first read, as serving during th
 | Replay of 40,000 puts with `prev_kv`, 127 MiB | 77.6 / 58.7 | 11.2 / 9.9 | 7.2 / 4.8 |
 | Replay of 900 pops from a queue, 96 MiB | 30.9 / 52.1 | 7.3 / 6.6 | 3.4 / 2.1 |
 
-The rule of the sixth came from the fifth row, and the table was not measured again after it. A log of large entries still misses the aim on a slow link ([22.4](bugs/22.4-replay-repeats-large-entries.md)).
+The rule of the sixth came from the fifth row, and the table was not measured again after it. The GETs of log entries, whose size is unknown, do follow their progress ([22.4](bugs/22.4-replay-repeats-large-entries.md)).

@@ -30,7 +30,9 @@ func (p *protocol) newChecker(config Config) *integrity.Checker {
 
 // runChecks starts the checks of the store that are due, and acts on their conclusions.
 func (p *protocol) runChecks() {
-	if p.checker.CheckTail(p.health.isSilent(p.now)) {
+	// Scans and audits read whole entries, so they wait for the end of a replay that fills the link. A scan would be too old by then.
+	isLinkFull := p.isReplayLimitedByLink()
+	if p.checker.CheckTail(p.health.isSilent(p.now) || isLinkFull) {
 		// The probes so far prove nothing, and must be repeated.
 		p.barriers.repeatProbes()
 		p.tailReader.lastPollAt = distantPast
@@ -38,7 +40,7 @@ func (p *protocol) runChecks() {
 	if p.checker.IsNextEntryMissing() && p.checker.ResolveMissingEntry(p.group.countWitnesses(p.committed+1)) {
 		p.refuteWitnesses()
 	}
-	p.checker.ScheduleAudits(p.tree.countGroupMembers(), p.health.isFailing(p.now))
+	p.checker.ScheduleAudits(p.tree.countGroupMembers(), p.health.isFailing(p.now) || isLinkFull)
 	if p.checker.UpdatePins(); p.checker.IsTruncated() {
 		p.failure = ErrTruncated
 	}

@@ -19,26 +19,65 @@ const (
 	maxSpeculationTime = 150 * time.Millisecond
 )
 
-// downloads holds the send times of a position's unanswered GETs for the whole object, the oldest first.
-type downloads []time.Duration
+// download is an unanswered GET for a whole object.
+type download struct {
+	sentAt time.Duration
+	// Its first bytes arrived at startedAt. At receivedAt it had receivedBytes of totalBytes, as for objectstore.ProgressFunc.
+	startedAt, receivedAt     time.Duration
+	receivedBytes, totalBytes int64
+	// isAbandoned has the request cancelled.
+	isAbandoned bool
+}
+
+// downloads are those of one position, the oldest first.
+type downloads []download
+
+func (d *downloads) find(sentAt time.Duration) int {
+	return slices.IndexFunc(*d, func(other download) bool { return other.sentAt == sentAt })
+}
 
 func (d *downloads) remove(sentAt time.Duration) {
-	if index := slices.Index(*d, sentAt); index >= 0 {
+	if index := d.find(sentAt); index >= 0 {
 		*d = slices.Delete(*d, index, index+1)
+	}
+}
+
+func (d download) hasBytes() bool { return d.receivedBytes > 0 }
+
+// estimateRemainingSeconds requires hasBytes. The result is not positive if the size is unknown.
+func (d download) estimateRemainingSeconds() float64 {
+	return (d.receivedAt - d.startedAt).Seconds() * float64(d.totalBytes-d.receivedBytes) / float64(d.receivedBytes)
+}
+
+func (p *protocol) handleDownloadProgress(request fetchRequest, receivedAt time.Duration, receivedBytes, totalBytes int64) {
+	s := p.slots[request.Position]
+	if s == nil {
+		return
+	}
+	// GETs of one step share their send time, and a mirror may read two copies.
+	if index := s.downloads.find(request.SentAt); index >= 0 && receivedBytes > s.downloads[index].receivedBytes {
+		d := &s.downloads[index]
+		if !d.hasBytes() {
+			d.startedAt = receivedAt
+		}
+		d.receivedAt, d.receivedBytes, d.totalBytes = receivedAt, receivedBytes, totalBytes
+		if s.position == p.committed+1 && !s.isOpen && s.entry == nil {
+			p.observeBlockingDownload(*d)
+		}
 	}
 }
 
 // mayDownloadSpeculatively reports whether a GET of s, which is not known to be occupied, may ask for the whole
 // object. Otherwise it asks for the first bytes, and an entry that it finds costs a further round trip.
 func (p *protocol) mayDownloadSpeculatively(s *slot) bool {
-	if p.tree.isRegionCatchingUp() {
+	if p.tree.isRegionCatchingUp() || slices.ContainsFunc(s.downloads, download.hasBytes) {
 		return false
 	}
 	maxAge := p.health.getLatency.getHedgeDelay()
 	if p.schedule.IsActive() {
 		maxAge = min(maxAge, max(maxSpeculationTime, 2*p.health.putLatency.p5))
 	}
-	return !p.flow.downloads.IsLimited(p.now) && (len(s.downloads) < maxDownloadCount || p.now-s.downloads[maxDownloadCount-1] <= maxAge)
+	return !p.flow.downloads.IsLimited(p.now) && (len(s.downloads) < maxDownloadCount || p.now-s.downloads[maxDownloadCount-1].sentAt <= maxAge)
 }
 
 // measureDownloadDelay returns the queue delay of the link from the store. One overdue GET may be lost, so it takes two
@@ -52,16 +91,16 @@ func (p *protocol) measureDownloadDelay() time.Duration {
 		if s == nil || s.entry != nil || len(s.downloads) == 0 {
 			continue
 		}
-		for _, sentAt := range s.downloads {
-			if p.flow.store.GetOverdueTime(max(sentAt, p.health.resumedAt)+dueAfter) > 0 {
+		for _, d := range s.downloads {
+			if p.flow.store.GetOverdueTime(max(d.sentAt, p.health.resumedAt)+dueAfter) > 0 {
 				overdueCount++
 			}
 		}
 		if s.isOccupied {
-			firstSentAt, secondSentAt = min(firstSentAt, s.downloads[0]), min(secondSentAt, max(firstSentAt, s.downloads[0]))
+			firstSentAt, secondSentAt = min(firstSentAt, s.downloads[0].sentAt), min(secondSentAt, max(firstSentAt, s.downloads[0].sentAt))
 		}
 		if s.isOccupied && len(s.downloads) >= maxDownloadCount {
-			hedgeSentAt = min(hedgeSentAt, s.downloads[maxDownloadCount-1])
+			hedgeSentAt = min(hedgeSentAt, s.downloads[maxDownloadCount-1].sentAt)
 		}
 	}
 	if isContended && p.flow.downloads.IsLimited(p.now) {
@@ -75,7 +114,12 @@ func (p *protocol) measureDownloadDelay() time.Duration {
 	return delay
 }
 
+func (s *slot) isAbandonedDownload(sentAt time.Duration) bool {
+	index := s.downloads.find(sentAt)
+	return index >= 0 && s.downloads[index].isAbandoned
+}
+
 // isSurplusDownload reports whether the GET of s that was sent at sentAt is neither the oldest nor the newest.
 func (s *slot) isSurplusDownload(sentAt time.Duration) bool {
-	return len(s.downloads) > maxDownloadCount && sentAt > s.downloads[0] && sentAt < s.downloads[len(s.downloads)-1]
+	return len(s.downloads) > maxDownloadCount && sentAt > s.downloads[0].sentAt && sentAt < s.downloads[len(s.downloads)-1].sentAt
 }

@@ -197,7 +197,7 @@ func (p *protocol) sendFetch(s *slot, request fetchRequest) {
 	request.Fetch = p.checker.BeginFetch(s.position, s.isOccupied || s.position <= p.occupiedThrough)
 	request.isBeyondFrontier = s.position > p.frontier
 	if request.isPrefixOnly = request.isPrefixOnly || !request.IsExpected && !p.mayDownloadSpeculatively(s); !request.isPrefixOnly {
-		s.downloads = append(s.downloads, request.SentAt)
+		s.downloads = append(s.downloads, download{sentAt: request.SentAt})
 	}
 	p.health.observeRequest(p.now)
 	p.counters.FetchCount++

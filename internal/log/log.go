@@ -129,12 +129,17 @@ func (l *Log) Status() Status {
 
 // enqueueInput queues an input for the protocol.
 func (l *Log) enqueueInput(input func(*protocol)) {
+	l.appendInput(input)
+	l.hasInput.Notify()
+}
+
+// appendInput queues an input for the next step, without causing one.
+func (l *Log) appendInput(input func(*protocol)) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if !l.isStopped {
 		l.inputs = append(l.inputs, input)
 	}
-	l.mutex.Unlock()
-	l.hasInput.Notify()
 }
 
 // Run drives the log until ctx ends, Apply fails, a log object is damaged, the log is

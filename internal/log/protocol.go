@@ -97,7 +97,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 		health:      storeHealth{slowdown: 1, resumedAt: distantPast, throttledAt: distantPast},
 		contention:  newContention(),
 		opener:      opener{lastOpenAt: distantPast, pacedUntil: distantPast, overlapPacedUntil: distantPast, provenAt: distantPast},
-		tailReader:  tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast}},
+		tailReader:  tailReader{lastPollAt: distantPast, replay: replayWindow{size: initialReplayWindow, answeredSentAt: distantPast, slowUntil: distantPast}},
 		growth:      growthMeter{measuredAt: distantPast, largeEntryBytes: cmp.Or(tuning.LargeEntryBytes, defaultLargeEntryBytes)},
 	}
 	p.checker = p.newChecker(config)

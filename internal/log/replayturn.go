@@ -2,6 +2,7 @@ package log
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/codec"
@@ -23,6 +24,8 @@ const (
 	logSpeed, minReplaySpeed, maxReplaySpeed = 100, 150, 10000
 	// A suspension lasts about replayPeriod for each slow replay, and twice as long after each failed trial.
 	maxSuspension, maxSuspensionDoublings = time.Minute, 4
+	// A replay that loses ground for maxLosingPeriodCount periods, while no peer replays, gains nothing from a turn.
+	maxLosingPeriodCount = 2
 )
 
 // replayReport is sent to all peers by a member whose replay is or was slow.
@@ -30,7 +33,7 @@ type replayReport struct {
 	committed uint64
 	// speed is 0 unless the sender downloads entries as fast as its link allows.
 	speed uint64
-	// hasFallenBack means that the sender could not keep up with the entries of a peer.
+	// hasFallenBack means that the sender could not keep up with the entries of a peer, or with the log during its own turn.
 	hasFallenBack bool
 }
 
@@ -73,6 +76,8 @@ type replayTurn struct {
 	// speed is that of the last period. isSlow means that downloads have kept it below minReplaySpeed.
 	speed  uint64
 	isSlow bool
+	// losingPeriodCount is for maxLosingPeriodCount. A period that gains ground resets it.
+	losingPeriodCount int
 	// From the first slow period on, hasReported is set and a report is due at reportAt. Both sides of a comparison use the last one.
 	hasReported bool
 	report      replayReport
@@ -115,7 +120,7 @@ func (p *protocol) updateReplayTurn() {
 		p.finishReplayPeriod()
 	}
 	if t.hasReported && !t.isSuspended && p.isDue(t.reportAt) {
-		t.reportAt, t.report = p.now+replayReportInterval, replayReport{p.committed, t.speed, t.hasFallenBack}
+		t.reportAt, t.report = p.now+replayReportInterval, replayReport{p.committed, t.speed, t.hasFallenBack || t.losingPeriodCount >= maxLosingPeriodCount}
 		p.group.sendToAll(t.report)
 	}
 	if t.isSlow {
@@ -137,6 +142,11 @@ func (p *protocol) finishReplayPeriod() {
 			t.speed = min(logSpeed*(p.committed-t.startCommitted)/(p.frontier-t.startFrontier), maxReplaySpeed)
 		}
 		t.isSlow = t.speed < minReplaySpeed
+		if t.speed > logSpeed {
+			t.losingPeriodCount = 0
+		} else if !slices.ContainsFunc(p.group.peers, p.isReplaying) {
+			t.losingPeriodCount++
+		}
 	}
 	t.hasReported, t.reportAt = t.hasReported || t.isSlow, p.now
 	p.beginReplayPeriod()
@@ -180,15 +190,17 @@ func (p *protocol) continueSuspension() {
 			source = peer
 		}
 	}
-	if source == nil || p.now >= t.resumeAt {
+	isOutOfReach := source != nil && source.replay.committed >= p.committed+fetchWindow
+	// The source may have passed entries that it had from its group. This member then has them too, and lacks only a few below them.
+	needsTrial := isOutOfReach && !t.hasFallenBack
+	if t.hasFallenBack = t.hasFallenBack || isOutOfReach; source == nil || p.now >= t.resumeAt || needsTrial {
 		t.isSuspended = false
 		p.beginReplayPeriod()
 		return
 	}
 	t.requestAt = p.now + heartbeatInterval
 	p.scheduleStep(t.requestAt)
-	if source.replay.committed >= p.committed+fetchWindow {
-		t.hasFallenBack = true
+	if isOutOfReach {
 		return
 	}
 	var request entryRequest

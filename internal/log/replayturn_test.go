@@ -24,7 +24,11 @@ type replayCluster struct {
 }
 
 func runReplayCluster(t *testing.T, test func(c replayCluster)) {
-	c := newTestCluster(t, 1)
+	runSeededReplayCluster(t, 1, test)
+}
+
+func runSeededReplayCluster(t *testing.T, seed uint64, test func(c replayCluster)) {
+	c := newTestCluster(t, seed)
 	c.paddingBytes = replayRecordBytes
 	c.run(func(ctx context.Context) {
 		c.startMembers(ctx, replayWriterCount)
@@ -89,17 +93,34 @@ func TestReplaysThatShareALinkCatchUp(t *testing.T) {
 	}
 }
 
+// requireReplaysEndBesideSlowOne starts four replays that share a link, and one at slowPosition that cannot end.
+func (c replayCluster) requireReplaysEndBesideSlowOne(slowPosition uint64) (startTime time.Duration) {
+	for c.members[0].position < 800 {
+		c.writeFor(time.Second)
+	}
+	c.startReplay(slowPosition, c.newLink(0.5))
+	link, startTime := c.newLink(3), c.simulation.Now()
+	c.requireReplaysEnd([]*testMember{c.startReplay(350, link), c.startReplay(350, link), c.startReplay(350, link), c.startReplay(350, link)})
+	return startTime
+}
+
 func TestReplayThatCannotEndHoldsUpNoOther(t *testing.T) {
 	for _, slowPosition := range []uint64{0, 700} {
 		t.Run(fmt.Sprint(slowPosition), func(t *testing.T) {
 			t.Parallel()
-			runReplayCluster(t, func(c replayCluster) {
-				for c.members[0].position < 800 {
-					c.writeFor(time.Second)
-				}
-				c.startReplay(slowPosition, c.newLink(0.5))
-				link := c.newLink(3)
-				c.requireReplaysEnd([]*testMember{c.startReplay(350, link), c.startReplay(350, link), c.startReplay(350, link), c.startReplay(350, link)})
+			runReplayCluster(t, func(c replayCluster) { c.requireReplaysEndBesideSlowOne(slowPosition) })
+		})
+	}
+}
+
+// About one seed in eight once kept the others suspended for minutes.
+func TestReplayThatLosesGroundDuringItsTurnGoesLast(t *testing.T) {
+	for seed := uint64(2); seed < 8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runSeededReplayCluster(t, seed, func(c replayCluster) {
+				startTime := c.requireReplaysEndBesideSlowOne(0)
+				require.Less(t, c.simulation.Now()-startTime, 80*time.Second, "simulated time")
 			})
 		})
 	}

@@ -1,15 +1,22 @@
 package log
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
+
+	"github.com/nilvane/tailrace/internal/log/flow"
 )
 
 const (
 	minReplayWindow, initialReplayWindow = 2, 16
 	// targetReplayLatency keeps the downloads of a replay far below requestTimeout.
 	targetReplayLatency = 2 * time.Second
+	// A download is hedged if its remainder takes slowDownloadFactor times as long as a new GET should.
+	slowDownloadFactor = 2
+	// rateSampleTime is how long a body arrives before its rate counts as that of the link.
+	rateSampleTime = time.Second
 )
 
 // replayWindow adapts the downloads of entries that the group did not race for to the link. On a slow
@@ -19,13 +26,22 @@ type replayWindow struct {
 	size uint64
 	// The last download took latency. answeredSentAt is the latest send time of a finished one.
 	latency, answeredSentAt time.Duration
+	// bytesPerSecond is the rate of the last large download, or 0.
+	bytesPerSecond float64
+	// Until slowUntil, the link limits the downloads, although GETs of the first bytes are fast.
+	slowUntil time.Duration
 }
 
 func (w *replayWindow) observeResult(result fetchResult) {
+	isLarge := len(result.body) >= flow.BulkBytes
+	if isLarge {
+		w.bytesPerSecond = float64(len(result.body)) / result.latency.Seconds()
+	}
 	switch {
-	case errors.Is(result.err, context.DeadlineExceeded):
+	case errors.Is(result.err, context.DeadlineExceeded), isLarge && result.latency > requestTimeout:
 		w.size = max(w.size/2, minReplayWindow)
 	case result.err != nil, result.latency > requestTimeout: // The process was paused.
+	case result.isPrefixOnly && result.SentAt < w.slowUntil:
 	default:
 		w.latency, w.answeredSentAt = result.latency, max(w.answeredSentAt, result.SentAt)
 		if result.latency > targetReplayLatency {
@@ -36,13 +52,42 @@ func (w *replayWindow) observeResult(result fetchResult) {
 	}
 }
 
+// observeBlockingDownload takes the progress of the entry that blocks the prefix. Small entries grow the window, and large ones
+// after them can then share the link for minutes. Those far ahead are cancelled early, while little of them has arrived.
+func (p *protocol) observeBlockingDownload(blocking download) {
+	w := &p.tailReader.replay
+	if blocking.receivedAt-blocking.startedAt < rateSampleTime {
+		return
+	}
+	w.slowUntil = blocking.receivedAt + targetReplayLatency
+	if w.size == minReplayWindow || blocking.estimateRemainingSeconds() < requestTimeout.Seconds() {
+		return
+	}
+	w.size, p.tailReader.readAhead = minReplayWindow, min(p.tailReader.readAhead, minReplayWindow)
+	for position := p.committed + w.size + 1; position <= p.committed+fetchWindow; position++ {
+		if s := p.slots[position]; s != nil && !s.isOpen {
+			for index, d := range s.downloads {
+				s.downloads[index].isAbandoned = d.hasBytes() && d.receivedBytes < d.totalBytes/2
+			}
+		}
+	}
+}
+
+func (p *protocol) isReplayLimitedByLink() bool {
+	return p.frontier > p.committed+minReplayWindow && !p.isDue(p.tailReader.replay.slowUntil)
+}
+
 // isHeldByReplayWindow reports whether a GET of s would only compete with the downloads in flight.
 func (p *protocol) isHeldByReplayWindow(s *slot) bool {
 	w := &p.tailReader.replay
 	switch {
 	case s.isOccupied && p.tailReader.turn.isSuspended:
 		return true
-	case s.isOpen || !s.isOccupied:
+	case s.isOpen:
+		return false
+	case p.isReceiving(s):
+		return true
+	case !s.isOccupied:
 		return false
 	case s.fetches.inFlightCount == 0:
 		return s.position > p.committed+w.size
@@ -51,4 +96,26 @@ func (p *protocol) isHeldByReplayWindow(s *slot) bool {
 	default:
 		return !p.isDue(s.fetches.lastSentAt + w.latency*3/2)
 	}
+}
+
+// isReceiving reports whether a download of s is under way that another GET is unlikely to overtake. Only the entry
+// that blocks the prefix gets one: if its bytes have stopped, or once if they arrive much more slowly than the last entry's.
+func (p *protocol) isReceiving(s *slot) bool {
+	receivingCount := 0
+	for _, d := range s.downloads {
+		if !d.hasBytes() {
+			continue
+		}
+		if s.position > p.committed+1 {
+			return true
+		}
+		if p.isDue(d.receivedAt + max(p.health.getLatency.getHedgeDelay(), (d.receivedAt-d.startedAt)/2)) {
+			continue
+		}
+		expectedSeconds := float64(max(d.totalBytes, 0)) / cmp.Or(p.tailReader.replay.bytesPerSecond, slowTransferRate)
+		if receivingCount++; receivingCount == maxDownloadCount || d.estimateRemainingSeconds() <= slowDownloadFactor*expectedSeconds {
+			return true
+		}
+	}
+	return false
 }

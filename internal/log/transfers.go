@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log/flow"
+	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
 // transfer is a request with a whole entry, which may be cancelled once it is of no use.
@@ -28,11 +30,16 @@ func (l *Log) startClaim(ctx context.Context, request claimRequest) (_ context.C
 
 // startFetch is startClaim for a GET, whose size is unknown.
 func (l *Log) startFetch(ctx context.Context, request fetchRequest) (_ context.Context, cancel context.CancelFunc) {
-	ctx, cancel = l.config.Scheduler.WithTimeout(ctx, requestTimeout)
-	if !request.isPrefixOnly {
-		l.transfers = append(l.transfers, transfer{request.Position, request.SentAt, ctx, cancel})
+	if request.isPrefixOnly {
+		return l.config.Scheduler.WithTimeout(ctx, requestTimeout)
 	}
-	return ctx, cancel
+	ctx, cancel = retry.WithProgressTimeout(ctx, l.config.Scheduler, requestTimeout)
+	l.transfers = append(l.transfers, transfer{request.Position, request.SentAt, ctx, cancel})
+	return objectstore.WithProgress(ctx, func(receivedBytes, totalBytes int64) {
+		receivedAt := l.config.Scheduler.Now()
+		// Progress is never urgent, so it needs no step of its own.
+		l.appendInput(func(p *protocol) { p.handleDownloadProgress(request, receivedAt, receivedBytes, totalBytes) })
+	}), cancel
 }
 
 // cancelObsoleteTransfers frees congested links of the requests for decided positions, and of surplus downloads. On other links they finish,
@@ -44,7 +51,8 @@ func (l *Log) cancelObsoleteTransfers(p *protocol) {
 		return
 	}
 	l.transfers = slices.DeleteFunc(l.transfers, func(t transfer) bool {
-		if t.ctx.Err() == nil && (p.flow.own.IsCongested() || t.downloadSentAt != distantPast && p.flow.downloads.IsLimited(p.now)) && p.isObsolete(t) {
+		s, isCongested := p.slots[t.position], p.flow.own.IsCongested() || t.downloadSentAt != distantPast && p.flow.downloads.IsLimited(p.now)
+		if t.ctx.Err() == nil && (isCongested && p.isObsolete(t) || s != nil && s.isAbandonedDownload(t.downloadSentAt)) {
 			p.counters.CancelledTransferCount++
 			t.cancel()
 		}

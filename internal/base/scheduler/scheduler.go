@@ -27,6 +27,9 @@ type Scheduler interface {
 	WithCancel(ctx context.Context) (context.Context, context.CancelFunc)
 	// WithTimeout is context.WithTimeout on this scheduler's clock.
 	WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
+	// WithExtensibleTimeout is WithTimeout for a positive timeout, which starts again at each expiry at which isExtended returns true.
+	// isExtended must not block.
+	WithExtensibleTimeout(ctx context.Context, timeout time.Duration, isExtended func() bool) (context.Context, context.CancelFunc)
 	// NewSignal returns a Signal with no pending notification.
 	NewSignal() Signal
 	// NewLatch returns a closed Latch.

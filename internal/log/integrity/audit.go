@@ -83,8 +83,8 @@ func (c *Checker) HandleCheckRequest(position uint64, isConflict bool) {
 	}
 }
 
-// ScheduleAudits starts the audits and self-tests that are due. memberCount members share the self-tests.
-func (c *Checker) ScheduleAudits(memberCount int, isStoreFailing bool) {
+// ScheduleAudits starts the audits and self-tests that are due, unless isPostponed. memberCount members share the self-tests.
+func (c *Checker) ScheduleAudits(memberCount int, isPostponed bool) {
 	a, t, now := &c.auditor, &c.selfTester, c.config.Now()
 	if c.config.IsDue(a.periodStartAt + AuditInterval) {
 		if c.committed-a.periodStartPosition < busyEntryCount {
@@ -95,7 +95,7 @@ func (c *Checker) ScheduleAudits(memberCount int, isStoreFailing bool) {
 	if t.dueAt == distantPast {
 		t.dueAt = c.drawSelfTestTime(memberCount)
 	}
-	if isStoreFailing {
+	if isPostponed {
 		return
 	}
 	if len(a.queuedPositions) > 0 && !a.isInFlight && (c.suspension.isActive || c.config.IsDue(a.startedAt+MinCheckInterval)) {

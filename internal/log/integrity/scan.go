@@ -110,8 +110,8 @@ func (c *Checker) HandleReportedPosition(position uint64) {
 }
 
 // CheckTail starts the scans that are due, and reports whether the last one has just verified the tail.
-// None starts while isStoreSilent: it would be too old at the end of the outage, and delay the next one.
-func (c *Checker) CheckTail(isStoreSilent bool) (isNewlyVerified bool) {
+// None starts while isPostponed, as in an outage: it would be too old at its end, and delay the next one.
+func (c *Checker) CheckTail(isPostponed bool) (isNewlyVerified bool) {
 	s, now := &c.scanner, c.config.Now()
 	if s.reportedPosition > c.committed && c.config.IsDue(s.reportDeadline) {
 		s.reportedPosition, s.dueAt = 0, now
@@ -119,7 +119,7 @@ func (c *Checker) CheckTail(isStoreSilent bool) (isNewlyVerified bool) {
 	if !c.tail.isVerified && s.scannedAt >= c.tail.expiredAt && (c.isWitnessed(s.gap) || c.config.IsDue(s.gapDeadline)) {
 		isNewlyVerified = c.verifyTail()
 	}
-	if !s.isInFlight && c.witnesses.proof.Position <= c.committed+maxScanLag && !isStoreSilent && c.config.IsDue(max(s.dueAt, s.pacedUntil)) {
+	if !s.isInFlight && c.witnesses.proof.Position <= c.committed+maxScanLag && !isPostponed && c.config.IsDue(max(s.dueAt, s.pacedUntil)) {
 		s.isInFlight, s.dueAt = true, distantFuture
 		c.requests.Scan = &ScanRequest{Committed: c.committed, startedAt: now}
 	}

@@ -47,8 +47,10 @@ func (o Object) IsDecoded() bool { return o.Kind == KindEntry || o.Kind == KindS
 // ReadEntry reads and classifies the object at position. It fails with retry.ErrUnreadable,
 // which is evidence of neither damage nor absence, or with the error of CheckIdentity.
 func (s *Store) ReadEntry(ctx context.Context, position uint64) (Object, error) {
+	bucket := s.bucket
+	bucket.ExtendsTimeout = true
 	for attemptCount := 1; ; attemptCount++ {
-		body, err := s.bucket.ReadObject(ctx, logformat.FormatKey(position))
+		body, err := bucket.ReadObject(ctx, logformat.FormatKey(position))
 		object, err := s.classifyObject(ctx, position, body, err)
 		if object.Kind != KindUndecodable || attemptCount == MaxDecodeFailures {
 			return object, err

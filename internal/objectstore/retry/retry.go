@@ -45,6 +45,8 @@ type Store struct {
 	UnreadableFailureCount int
 	// CountsAnyFailure makes DoRead count every error and timeout, not only those of objectstore.MayBeUnreadable. An outage still does not count.
 	CountsAnyFailure bool
+	// ExtendsTimeout gives each attempt the timeout of WithProgressTimeout, for a GET of an unknown size.
+	ExtendsTimeout bool
 }
 
 // Do calls attempt until it returns nil or objectstore.ErrNotFound. The key
@@ -101,9 +103,9 @@ func (s Store) limitAttempt(ctx context.Context, timeout time.Duration, isFirst 
 	getExtendedTimeout := func() time.Duration { return latencyFactor * min(s.Clock.GetLatency(), probeTimeout) }
 	extendedTimeout := getExtendedTimeout()
 	if !isFirst || extendedTimeout <= timeout {
-		return s.Scheduler.WithTimeout(ctx, timeout)
+		return s.withTimeout(ctx, timeout)
 	}
-	ctx, cancel := s.Scheduler.WithTimeout(ctx, extendedTimeout)
+	ctx, cancel := s.withTimeout(ctx, extendedTimeout)
 	s.Scheduler.Go(func() {
 		for s.Scheduler.Sleep(ctx, timeout) == nil {
 			if getExtendedTimeout() <= timeout {
@@ -112,6 +114,13 @@ func (s Store) limitAttempt(ctx context.Context, timeout time.Duration, isFirst 
 		}
 	})
 	return ctx, cancel
+}
+
+func (s Store) withTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if s.ExtendsTimeout {
+		return WithProgressTimeout(ctx, s.Scheduler, timeout)
+	}
+	return s.Scheduler.WithTimeout(ctx, timeout)
 }
 
 // probeStore reports whether the store answers a minimal request.

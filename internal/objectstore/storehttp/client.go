@@ -70,6 +70,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && c.isAnswer(response) {
 		c.clock.ObserveResponse(date, time.Now(), sentAt, c.clock.GetMonotonicTime())
 	}
+	observeProgress(request, response)
 	return response, nil
 }
 

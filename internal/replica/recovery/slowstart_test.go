@@ -6,14 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -206,7 +204,7 @@ func TestReplayOfLargeEntriesEndsOnSlowLink(t *testing.T) {
 		}
 		receivedBytes := wiped.client.Link.CountReceivedBytes()
 		t.Logf("the link carried %d MiB", receivedBytes>>20)
-		assert.Less(knownbug.ExpectFailure(t, "22.4"), receivedBytes, int64(entryBytes*entryCount*5/4))
+		require.Less(t, receivedBytes, int64(entryBytes*entryCount*5/4))
 	})
 }
 

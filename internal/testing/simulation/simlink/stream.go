@@ -13,6 +13,9 @@ const (
 // deliveredOffset <= sentOffset <= writtenOffset, and the stream is in the streamCount of both
 // its ports exactly while deliveredOffset < writtenOffset.
 type Stream struct {
+	// OnProgress, if set, takes the bytes that have arrived while others have not. It must not block.
+	OnProgress func(deliveredBytes int)
+
 	sender, receiver                           *port
 	writtenOffset, sentOffset, deliveredOffset int
 	pendingWrites                              []pendingWrite
@@ -79,6 +82,8 @@ func (s *Stream) deliverSegment(byteCount int) {
 	if s.deliveredOffset += byteCount; s.CountQueuedBytes() == 0 {
 		s.sender.streamCount--
 		s.receiver.streamCount--
+	} else if s.OnProgress != nil {
+		s.OnProgress(s.deliveredOffset)
 	}
 	s.sendSegments()
 	for len(s.pendingWrites) > 0 && s.pendingWrites[0].endOffset <= s.deliveredOffset {

@@ -88,12 +88,23 @@ func (p *Process) WithCancel(ctx context.Context) (context.Context, context.Canc
 // WithTimeout implements scheduler.Scheduler. The context reports no Deadline,
 // because a simulation has no wall clock.
 func (p *Process) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return p.WithExtensibleTimeout(ctx, timeout, func() bool { return false })
+}
+
+// WithExtensibleTimeout implements scheduler.Scheduler.
+func (p *Process) WithExtensibleTimeout(ctx context.Context, timeout time.Duration, isExtended func() bool) (context.Context, context.CancelFunc) {
 	child := p.newCancelable(ctx)
 	if timeout <= 0 {
 		child.end(context.DeadlineExceeded)
 	}
 	if child.err == nil {
-		child.timer.callback = func() { child.end(context.DeadlineExceeded) }
+		child.timer.callback = func() {
+			if isExtended() {
+				p.simulation.startTimer(&child.timer, timeout)
+			} else {
+				child.end(context.DeadlineExceeded)
+			}
+		}
 		p.simulation.startTimer(&child.timer, timeout)
 	}
 	return child, child.cancel

@@ -220,6 +220,13 @@ func (c *Client) sendRequest(ctx context.Context, operation Operation, key strin
 		if ctx.Err() != nil {
 			responseBytes = 0
 		}
+		if report := objectstore.GetProgressFunc(ctx); report != nil && operation == OperationGet && outcome.Err == nil {
+			download.OnProgress = func(deliveredBytes int) {
+				if deliveredBytes > headerBytes && ctx.Err() == nil {
+					report(int64(deliveredBytes-headerBytes), int64(responseBytes))
+				}
+			}
+		}
 		download.Write(bucket.countLinkBytes(key, responseBytes), func() {
 			if outcome.Err == nil {
 				c.clock.ObserveLatency(sentAt, c.scheduler.Now())
