@@ -53,3 +53,27 @@ The idle machine, with 21 cores for members and store and 11 for the generator, 
 One run meets the target and one misses it. **Most of the gain is the generator's**; the log's is 6 ms in the simulation. 754 and 734 writes failed with their connections, and the p99 omits them.
 In one run on the shared machine, a second generator with a twentieth of the clients saw 105, while the first saw 125.
 A zone that sends no resets was not measured on processes. Its clients would wait for their own timeouts.
+
+## What the slowest writes wait for
+
+Each put was timed from its intended start to its worker, to a usable connection, and to its response, in three runs on the idle machine. Their worst seconds had 158, 178 and 124, and two profiled runs had 143 and 118.
+
+| The slowest 1% of the first second | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Of clients whose member died | 100% | 92% | 100% |
+| Waiting for a worker | 3 | 2 | 2 |
+| **Waiting for the next connection** | 108 | 127 | 84 |
+| The call | 80 | 67 | 62 |
+
+The clients learn of the kill after about 50, and the last is connected after 150-220. In the first 500, a survivor's mean stages of a write stay within 5 of those before: queue 11, gather 2-3, store 33-36, apply 5-7.
+**So dead racers, the gathering and the prober are not what these writes wait for.** The resumed watches take a sixth of a survivor's 3.2 cores, and end after about 1,100.
+
+One cause of the wait is Linux's table of open files. It doubles on demand, and a process with threads then waits for an RCU grace period: a loop of `dup` stalled for 29-36 at each power of two from 256 on.
+A survivor grows from 570 to 1,000 connections beside its other files, and the generator is just below 4,096. Both now allocate the table at their start.
+
+**The gain is not shown.** Four alternating pairs with the new generator gave 170, 184, 170 and 127 with the old members, and 197, 182, 145 and 162 with the new ones. The host withheld 35-600 CPU seconds in all runs but the one with 127, against 0.5-6 above.
+
+## A silent zone
+
+In one run the three members got SIGSTOP. The other clients' puts had a p99 of 93 in the first 500, against 85 before, and of 73 in the next.
+The silent members' clients waited 2 s for the generator's probe. Their calls filled its limit of 50,000 in flight, so it also dropped the other clients' calls for about a second. Only a client's own timeout or hedge shortens that.
