@@ -45,7 +45,7 @@ func (p *protocol) updatePlan() {
 		PutBudget: p.tuning.PutBudget, PutSpread: p.health.putLatency.getSpread(), GrowthRate: p.growth.bytesPerSecond,
 		IsMirrored: p.isMirrored, PositionRate: p.growth.entriesPerSecond * max(p.budget.plan.Slowdown, 1),
 		HasForeignSchedule: p.schedule.HasFollowers(), IsRacingObstructed: p.health.losses.IsObstructed(),
-		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay, IsSaturated: p.flow.shared.IsSaturated(), QueueDelay: p.flow.shared.GetDelay(),
+		PutLatency: p.health.putLatency.p95, PeerDelay: p.group.usualDelay, IsSaturated: p.flow.sharedBacklog.IsSaturated(), QueueDelay: p.flow.sharedBacklog.GetDelay(),
 	}
 	if _, snapshot.HasClone = p.contention.seenAt[p.group.self.ID]; snapshot.HasClone {
 		snapshot.CloneCount = max(len(p.contention.cloneIncarnations), 1)

@@ -26,6 +26,9 @@ type peerFlow struct {
 	flow.Link
 	report     queueReport
 	reportedAt time.Duration
+	// backlogs were received at backlogsReportedAt.
+	backlogs           backlogReport
+	backlogsReportedAt time.Duration
 	// hasReportedQueue means that the last report to the peer showed one, so its end is reported too.
 	hasReportedQueue bool
 	// receivedAt is when any message last arrived over the direct link.
@@ -41,8 +44,27 @@ func (f *peerFlow) getReport(now time.Duration) queueReport {
 	return f.report
 }
 
-// flowControl applies package flow. The queue delay that it measures sizes the window of this
-// member's batches, extends every timeout that would send data again, and reduces the racers to one.
+func (f *peerFlow) getBacklogReport(now time.Duration) queueReport {
+	queues, backlogs := f.getReport(now), f.backlogs
+	if !flow.IsCurrent(queues.getMaxDelay(), now-f.backlogsReportedAt) {
+		return queues
+	}
+	return queueReport{min(queues.linkDelay, backlogs.linkDelay), min(queues.memberDelay, backlogs.memberDelay), min(queues.treeDelay, backlogs.treeDelay)}
+}
+
+// delaySource selects the queue delays or the backlog delays.
+type delaySource struct {
+	getLinkDelay func(*flow.Link, time.Duration) time.Duration
+	getReport    func(*peerFlow, time.Duration) queueReport
+}
+
+var (
+	queueDelays   = delaySource{(*flow.Link).GetQueueDelay, (*peerFlow).getReport}
+	backlogDelays = delaySource{(*flow.Link).GetBacklogDelay, (*peerFlow).getBacklogReport}
+)
+
+// flowControl applies package flow. The queue delay that it measures extends every timeout that would send data again, and
+// stops redundant transfers. The backlog delay sizes the window of this member's batches, reduces the racers to one, and narrows the trees.
 type flowControl struct {
 	*stepContext
 	group  *group
@@ -52,9 +74,11 @@ type flowControl struct {
 	window    flow.Window
 	store     flow.StoreLink
 	downloads flow.CopyMeter
-	// shared is the delay that limits the whole group, and own is at least that. It includes this member's links.
+	// shared is the queue delay of the whole group, and own is at least that. It includes this member's links.
 	shared, own flow.Level
-	sampledAt   time.Duration
+	// sharedBacklog and ownBacklog are the backlog delays in them.
+	sharedBacklog, ownBacklog flow.Level
+	sampledAt                 time.Duration
 }
 
 // update measures the links, and tells the peers.
@@ -65,59 +89,73 @@ func (f *flowControl) update(storeDelay time.Duration) {
 		if f.now-peer.flow.receivedAt < silenceTimeout && peer.flow.AddMark(f.now) {
 			f.sendTo(peer.ID, linkMark{sentAt: f.now})
 			if peer.flow.NeedsPing(f.now) {
+				peer.flow.ObservePing(f.now)
 				f.sendTo(peer.ID, linkMark{sentAt: f.now, isPing: true})
 			}
 		}
 	}
-	var report queueReport
-	followers := f.tree.downstream.followers
-	// The link to a distant region is not this member's, and must not slow the writes of the others.
-	isDistant := func(peer *peerState) bool { return f.group.compareDistance(peer) > 0 }
-	if near := slices.DeleteFunc(slices.Clone(followers), isDistant); len(near) > 1 {
-		report.treeDelay = f.measureSharedDelay(near)
-	}
-	var sharedDelay time.Duration
+	queues, sharedDelay := f.measureDelays(queueDelays, storeDelay)
+	backlogs, sharedBacklog := f.measureDelays(backlogDelays, storeDelay)
 	if parent := f.tree.upstream.parent; parent != nil {
-		sharedDelay, report.memberDelay = parent.flow.getReport(f.now).memberDelay, f.measureSharedDelay([]*peerState{parent})
+		// The link from the parent carries the whole log, of which the windows below it are a small part.
+		backlogs.memberDelay = max(parent.flow.GetBacklogDelay(f.now), max(sharedDelay, queues.memberDelay)-flow.MaxExternalDelay)
 	} else {
-		report.memberDelay = max(f.measureSharedDelay(f.group.members[1:]), storeDelay)
-		sharedDelay = f.combineCoreReports(report)
-		f.sendReports(f.group.members[1:], report)
+		f.sendReports(f.group.members[1:], queues, backlogs)
 	}
 	f.shared.Update(sharedDelay, f.now)
-	f.own.Update(max(sharedDelay, report.memberDelay), f.now)
+	f.own.Update(max(sharedDelay, queues.memberDelay), f.now)
+	f.sharedBacklog.Update(sharedBacklog, f.now)
+	f.ownBacklog.Update(max(sharedBacklog, backlogs.memberDelay), f.now)
 	f.health.isQueued, f.group.queueMargin = f.own.IsCongested(), f.getMargin()
-	f.sendReports(followers, queueReport{memberDelay: f.own.GetDelay()})
+	f.sendReports(f.tree.downstream.followers, queueReport{memberDelay: f.own.GetDelay()}, queueReport{memberDelay: f.ownBacklog.GetDelay()})
+}
+
+// measureDelays returns this member's delays, and the one that limits the whole group.
+func (f *flowControl) measureDelays(source delaySource, storeDelay time.Duration) (report queueReport, sharedDelay time.Duration) {
+	// The link to a distant region is not this member's, and must not slow the writes of the others.
+	isDistant := func(peer *peerState) bool { return f.group.compareDistance(peer) > 0 }
+	if near := slices.DeleteFunc(slices.Clone(f.tree.downstream.followers), isDistant); len(near) > 1 {
+		report.treeDelay = f.measureSharedDelay(source, near)
+	}
+	if parent := f.tree.upstream.parent; parent != nil {
+		report.memberDelay = f.measureSharedDelay(source, []*peerState{parent})
+		return report, source.getReport(&parent.flow, f.now).memberDelay
+	}
+	report.memberDelay = max(f.measureSharedDelay(source, f.group.members[1:]), storeDelay)
+	return report, f.combineCoreReports(source, report)
 }
 
 // measureSharedDelay returns the delay of most links with peers, each in its slower direction.
-func (f *flowControl) measureSharedDelay(peers []*peerState) time.Duration {
+func (f *flowControl) measureSharedDelay(source delaySource, peers []*peerState) time.Duration {
 	delays := make([]time.Duration, 0, 16)
 	for _, peer := range peers {
 		peer = cmp.Or(peer.link.via, peer)
-		delays = append(delays, max(peer.flow.GetQueueDelay(f.now), peer.flow.getReport(f.now).linkDelay))
+		delays = append(delays, max(source.getLinkDelay(&peer.flow.Link, f.now), source.getReport(&peer.flow, f.now).linkDelay))
 	}
 	return flow.ComputeSharedDelay(delays)
 }
 
 // combineCoreReports returns the delay of most core members, or that of two parents. Parents
 // upload the most, so their links fill first, but the followers of a single slow one can leave it.
-func (f *flowControl) combineCoreReports(own queueReport) time.Duration {
+func (f *flowControl) combineCoreReports(source delaySource, own queueReport) time.Duration {
 	memberDelays, treeDelays := []time.Duration{own.memberDelay}, []time.Duration{0, own.treeDelay}
 	for _, peer := range f.group.members[1:] {
-		report := peer.flow.getReport(f.now)
+		report := source.getReport(&peer.flow, f.now)
 		memberDelays, treeDelays = append(memberDelays, report.memberDelay), append(treeDelays, report.treeDelay)
 	}
 	slices.Sort(treeDelays)
 	return max(flow.ComputeSharedDelay(memberDelays), treeDelays[len(treeDelays)-2])
 }
 
-func (f *flowControl) sendReports(receivers []*peerState, report queueReport) {
+func (f *flowControl) sendReports(receivers []*peerState, queues, backlogs queueReport) {
 	for _, peer := range receivers {
-		report.linkDelay = peer.flow.GetQueueDelay(f.now)
-		hasQueue := report.getMaxDelay() >= flow.JitterDelay
+		queues.linkDelay, backlogs.linkDelay = peer.flow.GetQueueDelay(f.now), peer.flow.GetBacklogDelay(f.now)
+		if queues.getMaxDelay() >= flow.CongestionDelay/2 {
+			f.sendTo(peer.ID, backlogReport(backlogs))
+		}
+		hasQueue := queues.getMaxDelay() >= flow.JitterDelay
 		if hasQueue || peer.flow.hasReportedQueue {
-			f.sendTo(peer.ID, report)
+			f.sendTo(peer.ID, queues)
 		}
 		peer.flow.hasReportedQueue = hasQueue
 	}
@@ -135,6 +173,8 @@ func (f *flowControl) handleMessage(sender *peerState, received message) {
 		}
 	case queueReport:
 		sender.flow.report, sender.flow.reportedAt = m, f.now
+	case backlogReport:
+		sender.flow.backlogs, sender.flow.backlogsReportedAt = m, f.now
 	}
 }
 
@@ -207,7 +247,7 @@ func (p *protocol) updateFlowControl() {
 		}
 	}
 	p.flow.window.Adjust(flow.Sample{
-		Links: &p.flow.own, InFlightBytes: sent.windowBytes, MemberCount: p.budget.peerCount + 1, LogBytesPerSecond: p.growth.bytesPerSecond,
+		Links: &p.flow.ownBacklog, InFlightBytes: sent.windowBytes, MemberCount: p.budget.peerCount + 1, LogBytesPerSecond: p.growth.bytesPerSecond,
 	}, p.now)
 }
 
@@ -243,7 +283,7 @@ func (p *protocol) measureUploads() (byteCount int, startedAt time.Duration) {
 // computeSendableBytes returns the room in the window. Any positive room admits a whole batch.
 func (p *protocol) computeSendableBytes() int {
 	isContended := p.hasForeignClaimants()
-	if (isContended || p.flow.own.HadQueue()) && !p.isDue(p.flow.window.GetSendTime()) {
+	if (isContended || p.flow.ownBacklog.HadQueue()) && !p.isDue(p.flow.window.GetSendTime()) {
 		return 0
 	}
 	room := p.flow.window.GetSize() - p.measureFlight().windowBytes
@@ -340,5 +380,5 @@ func (p *protocol) hasRoomForCopies() bool {
 // isSaturatedAlone reports whether this member's links are full, and a peer with free ones can claim instead.
 // Followers would join the core to replace it, which adds to the load.
 func (p *protocol) isSaturatedAlone() bool {
-	return p.flow.own.IsSaturated() && !p.flow.shared.IsSaturated() && p.group.hasClaimingPeer() && p.budget.snapshot.FollowerCount == 0
+	return p.flow.ownBacklog.IsSaturated() && !p.flow.sharedBacklog.IsSaturated() && p.group.hasClaimingPeer() && p.budget.snapshot.FollowerCount == 0
 }

@@ -11,6 +11,8 @@ const (
 	kindLinkMark            = 40
 	kindMarkAcknowledgement = 41
 	kindQueueReport         = 42
+	// Release 0.4 ignores kindBacklogReport too.
+	kindBacklogReport = 43
 )
 
 // linkMark follows bulk data on its connection. sentAt is on the sender's clock.
@@ -33,6 +35,9 @@ type queueReport struct {
 	treeDelay time.Duration
 }
 
+// backlogReport precedes a queueReport whose delays matter, and holds their backlog delays. Without one, all of a queue delay counts.
+type backlogReport queueReport
+
 func (m queueReport) getMaxDelay() time.Duration { return max(m.linkDelay, m.memberDelay, m.treeDelay) }
 
 func (m linkMark) writeTo(w *codec.Writer) {
@@ -47,8 +52,12 @@ func (m markAcknowledgement) writeTo(w *codec.Writer) {
 	w.WriteBool(m.isPing)
 }
 
-func (m queueReport) writeTo(w *codec.Writer) {
-	w.WriteUint(kindQueueReport)
+func (m queueReport) writeTo(w *codec.Writer) { m.writeWithKind(w, kindQueueReport) }
+
+func (m backlogReport) writeTo(w *codec.Writer) { queueReport(m).writeWithKind(w, kindBacklogReport) }
+
+func (m queueReport) writeWithKind(w *codec.Writer, kind uint64) {
+	w.WriteUint(kind)
 	w.WriteInt(int64(m.linkDelay))
 	w.WriteInt(int64(m.memberDelay))
 	w.WriteInt(int64(m.treeDelay))
@@ -62,6 +71,8 @@ func readFlowMessage(r *codec.Reader, kind uint64) message {
 		return linkMark{time.Duration(r.ReadInt()), r.ReadBool()}
 	case kindMarkAcknowledgement:
 		return markAcknowledgement{time.Duration(r.ReadInt()), r.ReadBool()}
+	case kindBacklogReport:
+		return backlogReport{readDelay(), readDelay(), readDelay()}
 	default:
 		return queueReport{readDelay(), readDelay(), readDelay()}
 	}

@@ -220,7 +220,7 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = readLinkMessage(r, kind)
 	case kindFollowerReport, kindParentReport, kindSubmission, kindOpening, kindUpdate:
 		decoded = readTreeMessage(r, kind)
-	case kindLinkMark, kindMarkAcknowledgement, kindQueueReport:
+	case kindLinkMark, kindMarkAcknowledgement, kindQueueReport, kindBacklogReport:
 		decoded = readFlowMessage(r, kind)
 	case kindReplayReport:
 		decoded = replayReport{r.ReadUint(), r.ReadUint(), r.ReadBool()}

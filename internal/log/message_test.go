@@ -34,6 +34,8 @@ var (
 		parentReport{reportSentAt: 1, committed: 2, state: parentHealthy, isInCore: true, view: groupView{[]uint64{3, 4}, 5, 6, 7}},
 		submission{batches: sampleEntry.Batches},
 		relayRequest{receiverIDs: []uint64{2, 3}, data: encodeMessage(proposal{target: 5})},
+		queueReport{linkDelay: 1, memberDelay: 2, treeDelay: 3},
+		backlogReport{linkDelay: 1, memberDelay: 2, treeDelay: 3},
 		distanceQuery{sentAt: 1},
 		distanceReport{querySentAt: 1, storeLatency: 2, isDistant: true},
 		opening{position: 1, cutDelay: 2},

@@ -47,7 +47,7 @@ func (p *protocol) describePace() pace {
 		highestOpen: p.opener.highestOpen, nextOpenAt: p.opener.pacedUntil, interval: p.budget.plan.Interval, probeSlowdown: p.budget.plan.ProbeSlowdown,
 		putP5: p.health.putLatency.p5, putHedgeDelay: p.health.putLatency.getHedgeDelay(), writeCommittedAt: p.writes.committedAt,
 		growthRate: p.growth.bytesPerSecond, meanEntryBytes: p.growth.meanEntryBytes, queueMargin: p.flow.getMargin(), isCongested: p.flow.own.IsCongested(),
-		sharedQueueMargin: p.flow.shared.GetMargin(), isGroupSaturated: p.flow.shared.IsSaturated(), isStalled: p.isPrefixOverdue(0),
+		sharedQueueMargin: p.flow.shared.GetMargin(), isGroupSaturated: p.flow.sharedBacklog.IsSaturated(), isStalled: p.isPrefixOverdue(0),
 		isConsumerFull: p.isConsumerFull,
 	}
 }
@@ -113,7 +113,7 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		}
 	case update:
 		p.handleUpdate(m)
-	case linkMark, markAcknowledgement, queueReport:
+	case linkMark, markAcknowledgement, queueReport, backlogReport:
 		p.flow.handleMessage(sender, m)
 	case distanceQuery, distanceReport:
 		p.tree.handleDistanceMessage(sender, m)

@@ -1,20 +1,30 @@
 // Package flow measures the queues on a member's links, and sizes the window of bytes that it may have in flight.
 //
-// Its one signal is the queue delay: how much longer bulk data takes than it would on an idle link.
+// It measures the queue delay: how much longer bulk data takes than it would on an idle link. Timeouts allow for all of it.
+// Windows follow only the backlog delay, which is the part that smaller windows would remove.
 // The types take times and byte counts and do no I/O, so a mistake here costs latency or throughput,
 // never agreement. journal/flow-control.md has the alternatives and the measurements.
 package flow
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 const (
 	// SampleInterval separates the marks on a link, and the adjustments of a Window.
 	SampleInterval = 50 * time.Millisecond
-	// TargetDelay is the queue delay at which windows stop growing.
+	// TargetDelay is the backlog delay at which windows stop growing.
 	TargetDelay = 80 * time.Millisecond
 	// MaxDelay is the queue delay from which a link takes no further bulk data.
 	MaxDelay = time.Second
+	// MaxExternalDelay is the most of a queue delay that is attributed to other traffic or to busy processors.
+	// It bounds the queue that the log itself can build in a deep buffer of the network.
+	MaxExternalDelay = 4 * TargetDelay
 
+	// After a queue delay of pairingDelay, a ping accompanies each mark for MemoryPeriod.
+	pairingDelay = CongestionDelay / 2
 	// markBytes are sent between two marks at least, so that a link with little traffic carries none.
 	markBytes       = 8 << 10
 	minCountedBytes = 512
@@ -34,6 +44,9 @@ type mark struct {
 	sentAt time.Duration
 	// offset is Link.sentBytes at sentAt.
 	offset int64
+	// hasPing means that a ping was sent at the same time. pingAnsweredAt is 0 before its answer.
+	hasPing        bool
+	pingAnsweredAt time.Duration
 }
 
 // Link measures the queue toward one peer. The sender puts marks behind its bulk data, and the peer
@@ -55,6 +68,8 @@ type Link struct {
 	// roundTrip was measured at acknowledgedAt, if hasAnswered.
 	hasAnswered               bool
 	roundTrip, acknowledgedAt time.Duration
+	// pingDelay is the part of roundTrip by which the mark's ping was late too.
+	pingDelay, pairedUntil time.Duration
 	// base is the shortest round trip since the period before basePeriodAt, and nextBase since basePeriodAt.
 	base, nextBase, basePeriodAt time.Duration
 }
@@ -94,7 +109,7 @@ func (l *Link) AddMark(now time.Duration) bool {
 		return false
 	}
 	if l.markedBytes = l.sentBytes; len(l.marks) < maxMarkCount {
-		l.marks = append(l.marks, mark{now, l.sentBytes})
+		l.marks = append(l.marks, mark{sentAt: now, offset: l.sentBytes})
 	}
 	return true
 }
@@ -104,9 +119,11 @@ func (l *Link) ObserveAcknowledgement(sentAt, now time.Duration) {
 	if len(l.marks) == 0 || sentAt < l.marks[0].sentAt || sentAt > now {
 		return // A duplicate, or the answer to another process.
 	}
+	var acknowledged mark
 	for len(l.marks) > 0 && l.marks[0].sentAt <= sentAt {
-		l.deliveredBytes, l.marks = l.marks[0].offset, l.marks[1:]
+		acknowledged, l.marks = l.marks[0], l.marks[1:]
 	}
+	l.deliveredBytes = acknowledged.offset
 	l.roundTrip, l.acknowledgedAt = now-sentAt, now
 	if !l.hasAnswered {
 		l.hasAnswered, l.base, l.nextBase, l.basePeriodAt = true, l.roundTrip, l.roundTrip, now
@@ -114,11 +131,32 @@ func (l *Link) ObserveAcknowledgement(sentAt, now time.Duration) {
 		l.base, l.nextBase, l.basePeriodAt = l.nextBase, l.roundTrip, now
 	}
 	l.base, l.nextBase = min(l.base, l.roundTrip), min(l.nextBase, l.roundTrip)
+	if l.pingDelay = 0; acknowledged.hasPing {
+		l.pingDelay = max(cmp.Or(acknowledged.pingAnsweredAt, now)-acknowledged.sentAt-l.base, 0)
+	}
+	if l.roundTrip-l.base >= pairingDelay {
+		l.pairedUntil = now + MemoryPeriod
+	}
 }
 
-// NeedsPing reports whether a mark is overdue. A ping overtakes the bulk data, and its answer tells a queue from a failed link or peer.
+// NeedsPing reports whether a mark is overdue, or one has recently been late. A ping overtakes the bulk data,
+// so its answer tells a backlog from a failed link or peer, and from a delay that all messages have.
 func (l *Link) NeedsPing(now time.Duration) bool {
-	return len(l.marks) > 0 && now-l.marks[0].sentAt > l.base
+	return len(l.marks) > 0 && (now-l.marks[0].sentAt > l.base || now < l.pairedUntil)
+}
+
+// ObservePing takes the ping that accompanies the mark of now.
+func (l *Link) ObservePing(now time.Duration) {
+	if m := l.findMark(now); m != nil {
+		m.hasPing = true
+	}
+}
+
+func (l *Link) findMark(sentAt time.Duration) *mark {
+	if index := slices.IndexFunc(l.marks, func(m mark) bool { return m.sentAt == sentAt }); index >= 0 {
+		return &l.marks[index]
+	}
+	return nil
 }
 
 // ObservePingAnswer takes the answer to the ping of sentAt.
@@ -130,6 +168,9 @@ func (l *Link) ObservePingAnswer(sentAt, now time.Duration) {
 		l.DiscardMarks() // Pings were lost, and so were the marks.
 	}
 	l.pingedAt, l.pingAnsweredAt = sentAt, now
+	if m := l.findMark(sentAt); m != nil {
+		m.pingAnsweredAt = now
+	}
 }
 
 // ObserveMessage takes any message from the peer.
@@ -147,16 +188,28 @@ func (l *Link) getOverdueTime() time.Duration {
 }
 
 // GetQueueDelay returns how long bulk data waits. It is 0 for a peer that does not answer, such as one of release 0.3.
-func (l *Link) GetQueueDelay(now time.Duration) (delay time.Duration) {
-	if measured := l.roundTrip - l.base; IsCurrent(measured, now-l.acknowledgedAt) {
-		delay = measured
-	}
-	if overdue := l.getOverdueTime(); IsCurrent(overdue, now-max(l.acknowledgedAt, l.pingAnsweredAt)) {
-		delay = max(delay, overdue)
-	}
+func (l *Link) GetQueueDelay(now time.Duration) time.Duration {
+	delay := l.measureDelay(0, now)
 	// A queue in the network delays the pings too. For up to MaxDelay, a peer that is heard but does not answer shows one.
 	if l.hasAnswered && len(l.marks) > 0 && now-l.marks[0].sentAt < MaxDelay {
 		delay = max(delay, l.heardAt-l.marks[0].sentAt-l.base)
+	}
+	return delay
+}
+
+// GetBacklogDelay returns how much longer bulk data waits than a ping. Other traffic and busy processors delay both alike,
+// whereas bulk data that exceeds the link's rate also waits in its own connection.
+func (l *Link) GetBacklogDelay(now time.Duration) time.Duration {
+	return max(l.measureDelay(l.pingDelay, now), l.GetQueueDelay(now)-MaxExternalDelay)
+}
+
+// measureDelay returns the delay of the last acknowledged mark less discount, or the longer time by which a ping has overtaken a later mark.
+func (l *Link) measureDelay(discount, now time.Duration) (delay time.Duration) {
+	if measured := l.roundTrip - l.base; IsCurrent(measured, now-l.acknowledgedAt) {
+		delay = max(measured-discount, 0)
+	}
+	if overdue := l.getOverdueTime(); IsCurrent(overdue, now-max(l.acknowledgedAt, l.pingAnsweredAt)) {
+		delay = max(delay, overdue)
 	}
 	return delay
 }

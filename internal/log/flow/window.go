@@ -83,7 +83,7 @@ func (w *Window) ObserveCommit(byteCount int, latency time.Duration) {
 
 // Sample is the state of the links and the log at one time.
 type Sample struct {
-	// Links follows the queue delay of the links that limit this member.
+	// Links follows the backlog delay of the links that limit this member.
 	Links *Level
 	// InFlightBytes are in this window.
 	InFlightBytes int
@@ -92,7 +92,7 @@ type Sample struct {
 	LogBytesPerSecond float64
 }
 
-// Adjust moves the size toward the one at which the queue delay is TargetDelay. Call it once in each SampleInterval.
+// Adjust moves the size toward the one at which the backlog delay is TargetDelay. Call it once in each SampleInterval.
 func (w *Window) Adjust(sample Sample, now time.Duration) {
 	queueDelay := sample.Links.GetDelay()
 	elapsed, latency := max(now-w.adjustedAt, SampleInterval), max(w.latency, queueDelay, SampleInterval)

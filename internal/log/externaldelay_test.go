@@ -1,0 +1,73 @@
+package log
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
+)
+
+const externalDelayDuration = 12 * time.Second
+
+// delayAllMessages lengthens every round trip between members by a random time, as other traffic or busy processors would.
+func delayAllMessages(minDelay, maxDelay time.Duration) overloadTrigger {
+	return overloadTrigger{fmt.Sprint(minDelay, "-", maxDelay), func(ctx context.Context, r *overloadRun) {
+		network := r.network
+		minLatency, maxLatency := network.MinLatency, network.MaxLatency
+		for end := r.simulation.Now() + externalDelayDuration; r.simulation.Now() < end; r.sleep(ctx, 100*time.Millisecond) {
+			delay := r.simulation.DrawDuration(minDelay, maxDelay) / 2
+			network.MinLatency, network.MaxLatency = minLatency+delay, maxLatency+delay
+		}
+		network.MinLatency, network.MaxLatency = minLatency, maxLatency
+	}}
+}
+
+// listTriggerLatencies returns the latencies of the writes that started during the trigger.
+func (r *overloadRun) listTriggerLatencies() (latencies []time.Duration) {
+	for _, second := range r.seconds[r.triggerStart:r.triggerEnd] {
+		latencies = append(latencies, second.latencies...)
+	}
+	return latencies
+}
+
+func computeFailedPercent(latencies []time.Duration) (percent float64) {
+	for _, latency := range latencies {
+		if latency == overloadWriteTimeout {
+			percent += 100 / float64(len(latencies))
+		}
+	}
+	return percent
+}
+
+func TestExternalDelayRefusesNoWrite(t *testing.T) {
+	for _, memberCount := range []int{7, 21} {
+		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
+			t.Parallel()
+			r := runOverload(t, 1, overloadScenario{memberCount, 1000 * simlink.Mbps, 3e6}, delayAllMessages(150*time.Millisecond, 200*time.Millisecond), 3*time.Second)
+			require.Zero(t, computeFailedPercent(r.listTriggerLatencies()), r.formatSeconds())
+		})
+	}
+}
+
+// BenchmarkExternalDelay reports means over seeds in simulated time. Run it with -benchtime 3x.
+func BenchmarkExternalDelay(b *testing.B) {
+	for _, scenario := range []overloadScenario{{7, 1000 * simlink.Mbps, 4.5e6}, {35, 1000 * simlink.Mbps, 4.5e6}} {
+		for _, delays := range [][2]time.Duration{{10, 60}, {20, 150}, {100, 100}, {150, 250}, {400, 500}} {
+			trigger := delayAllMessages(delays[0]*time.Millisecond, delays[1]*time.Millisecond)
+			b.Run(fmt.Sprint(scenario, "/", trigger.name), func(b *testing.B) {
+				reportMeans(b, func(seed uint64) map[string]float64 {
+					r := runOverload(b, seed, scenario, trigger, 3*time.Second)
+					if testing.Verbose() {
+						b.Log(r.formatSeconds())
+					}
+					latencies := r.listTriggerLatencies()
+					return map[string]float64{"failed-%": computeFailedPercent(latencies), "p50-ms": computePercentile(latencies, 50), "p99-ms": computePercentile(latencies, 99)}
+				})
+			})
+		}
+	}
+}
