@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/probing"
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -21,11 +22,21 @@ const fullMesh = 1000
 type trafficMeter struct {
 	crossZoneBytes int
 	// sentBytes and receivedCounts are by member ID.
-	sentBytes, receivedCounts map[uint64]int
+	sentBytes, sentCounts, receivedCounts map[uint64]int
+	// parentIDs are by the ID of a follower.
+	parentIDs map[uint64]uint64
+}
+
+// getDepth returns the number of hops from the core to a member.
+func (m *trafficMeter) getDepth(id uint64) (depth int) {
+	for ; m.parentIDs[id] != 0 && depth < len(m.parentIDs); id = m.parentIDs[id] {
+		depth++
+	}
+	return depth
 }
 
 func (m *trafficMeter) reset() {
-	*m = trafficMeter{sentBytes: map[uint64]int{}, receivedCounts: map[uint64]int{}}
+	*m = trafficMeter{sentBytes: map[uint64]int{}, sentCounts: map[uint64]int{}, receivedCounts: map[uint64]int{}, parentIDs: map[uint64]uint64{}}
 }
 
 type meteredTransport struct {
@@ -40,7 +51,13 @@ func (t meteredTransport) Send(receiverID uint64, data []byte) {
 		t.meter.crossZoneBytes += len(data)
 	}
 	t.meter.sentBytes[t.config.MemberID] += len(data)
+	t.meter.sentCounts[t.config.MemberID]++
 	t.meter.receivedCounts[receiverID]++
+	if data[1] == kindFollowerReport {
+		if decoded, _ := decodeMessage(data); decoded.(followerReport).isAttached {
+			t.meter.parentIDs[t.config.MemberID] = receiverID
+		}
+	}
 	t.config.Transport.Send(receiverID, data)
 }
 
@@ -57,10 +74,23 @@ func (c *testCluster) meterTraffic() *trafficMeter {
 	return meter
 }
 
+type bodyByteCounter struct {
+	objectstore.Store
+	byteCount *int
+}
+
+func (s bodyByteCounter) Get(ctx context.Context, key string) ([]byte, error) {
+	body, err := s.Store.Get(ctx, key)
+	*s.byteCount += len(body)
+	return body, err
+}
+
 type scaleScenario struct {
 	// countsPendingReads reports unanswered reads as a figure, instead of failing the test.
 	countsPendingReads bool
 	isAtVersion4       bool
+	// reportsDepths adds the latencies of each level of the trees.
+	reportsDepths bool
 
 	memberCount int
 	tuning      Tuning
@@ -90,6 +120,13 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 		}
 	}
 	meter, seconds := c.meterTraffic(), scenario.duration.Seconds()
+	downloadedBytes, wrapStore := 0, c.wrapStore
+	c.wrapStore = func(config Config, store objectstore.Store) objectstore.Store {
+		if store = (bodyByteCounter{store, &downloadedBytes}); wrapStore != nil {
+			return wrapStore(config, store)
+		}
+		return store
+	}
 	figures := map[string]float64{}
 	c.run(func(ctx context.Context) {
 		runLoad := func(duration time.Duration) {
@@ -111,11 +148,13 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 		for _, member := range c.members {
 			claimCounts = append(claimCounts, member.store.RequestCounts[simstore.OperationCreate])
 		}
+		downloadedBytes = 0
 		firstPosition := c.acknowledgedPosition
 		runLoad(scenario.duration)
 		positionCount := float64(max(c.acknowledgedPosition-firstPosition, 1))
 		figures["PUT/s"] = float64(c.bucket.RequestCounts[simstore.OperationCreate]) / seconds
 		figures["GET/s"] = float64(c.bucket.RequestCounts[simstore.OperationGet]) / seconds
+		figures["log-copies-from-store"] = float64(downloadedBytes) / max(scenario.writeRate*float64(scenario.paddingBytes)*seconds, 1)
 		figures["budgeted-GET/s"] = float64(c.bucket.RequestCounts[simstore.OperationGet]-c.countIdentityChecks()) / seconds
 		logBytes := scenario.writeRate * float64(scenario.paddingBytes) * seconds
 		if logBytes > 0 {
@@ -129,11 +168,12 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 				// Each claim holds about one position's part of the log.
 				figures["max-upload-copies"] = max(figures["max-upload-copies"], float64(byteCount)/logBytes+float64(claimCount)/positionCount)
 			}
+			figures["max-sent-messages/s"] = max(figures["max-sent-messages/s"], float64(meter.sentCounts[id])/seconds)
 			figures["max-received-messages/s"] = max(figures["max-received-messages/s"], float64(meter.receivedCounts[id])/seconds)
 		}
 		c.sleep(ctx, 3*time.Second)
 	})
-	var writes, reads []time.Duration
+	latencies := map[string][]time.Duration{"write": nil, "read": nil}
 	for _, member := range c.members {
 		if scenario.countsPendingReads {
 			figures["pending-reads"] += float64(len(member.reads))
@@ -141,13 +181,20 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 		}
 		if !member.isKilled {
 			requireAllCompleted(t, []*testMember{member})
-			writes, reads = append(writes, member.writeLatencies...), append(reads, member.readLatencies...)
+			prefixes := []string{""}
+			if scenario.reportsDepths {
+				prefixes = append(prefixes, fmt.Sprintf("depth-%d-", meter.getDepth(member.config.MemberID)))
+			}
+			for _, prefix := range prefixes {
+				latencies[prefix+"write"] = append(latencies[prefix+"write"], member.writeLatencies...)
+				latencies[prefix+"read"] = append(latencies[prefix+"read"], member.readLatencies...)
+			}
 			if !member.Status().IsFollower {
 				figures["core-members"]++
 			}
 		}
 	}
-	for name, samples := range map[string][]time.Duration{"write": writes, "read": reads} {
+	for name, samples := range latencies {
 		for _, percentile := range []float64{50, 99, 100} {
 			figures[fmt.Sprintf("%s-p%v-ms", name, percentile)] = computePercentile(samples, percentile)
 		}

@@ -141,3 +141,20 @@ func TestCopiesEndOnlyOnSlowLink(t *testing.T) {
 	require.True(t, allowsCopies(70*millisecond))
 	require.False(t, allowsCopies(150*millisecond))
 }
+
+func TestBacklogDelayOmitsDelayOfPing(t *testing.T) {
+	for _, row := range []struct{ pingDelay, markDelay, expected time.Duration }{
+		{0, 200 * millisecond, 200 * millisecond},
+		{150 * millisecond, 200 * millisecond, 50 * millisecond},
+		{200 * millisecond, 200 * millisecond, 0},
+		{MaxExternalDelay + TargetDelay, MaxExternalDelay + TargetDelay, TargetDelay},
+	} {
+		link, idleAnswerTime := newMeasuredLink(t), time.Second+80*millisecond
+		link.ObservePing(time.Second)
+		link.ObservePingAnswer(time.Second, idleAnswerTime+row.pingDelay)
+		now := idleAnswerTime + row.markDelay
+		link.ObserveAcknowledgement(time.Second, now)
+		require.Equal(t, row.markDelay, link.GetQueueDelay(now))
+		require.Equal(t, row.expected, link.GetBacklogDelay(now), "the ping is %v late", row.pingDelay)
+	}
+}

@@ -19,6 +19,9 @@ const (
 	// a second, or by minNarrowGrowth on saturated links. They widen after wideningDelay at half of the growth that narrowed them.
 	maxWideGrowth, minNarrowGrowth = 2e6, 100e3
 	wideningDelay                  = time.Minute
+	// The saturation may have had another cause, so they also widen in a trial after minTrialDelay without one.
+	// Each trial that fails doubles that time.
+	minTrialDelay, maxTrialDelay = 5 * time.Minute, 160 * time.Minute
 	// spareFollowerCount lets a parent take over from one that has failed.
 	spareFollowerCount = 2
 	// spareParentCount followers close to a member in the order of IDs, which are mostly leaves, are among its possible parents.
@@ -48,6 +51,8 @@ type Width struct {
 	// The trees are narrow while resumeGrowth is positive, which it is until narrowUntil.
 	resumeGrowth float64
 	narrowUntil  time.Duration
+	// They are narrow until trialAt at most, which is trialDelay after the last saturation, stall or high growth.
+	trialAt, trialDelay time.Duration
 }
 
 // Update also narrows the trees below maxWideGrowth if they fill the links, because the log could then never grow that fast.
@@ -55,10 +60,21 @@ type Width struct {
 func (w *Width) Update(load Load, now time.Duration) {
 	if w.resumeGrowth == 0 && (load.GrowthRate > maxWideGrowth || load.IsSaturated && load.GrowthRate > minNarrowGrowth) {
 		w.resumeGrowth = min(load.GrowthRate, maxWideGrowth) / 2
+		if now >= w.trialAt && now < w.trialAt+w.trialDelay {
+			w.trialDelay = min(2*w.trialDelay, maxTrialDelay)
+		} else {
+			w.trialDelay = minTrialDelay
+		}
 	}
-	if load.GrowthRate > w.resumeGrowth || load.IsStalled || load.IsSaturated {
+	if w.resumeGrowth == 0 {
+		return
+	}
+	if load.GrowthRate > maxWideGrowth/2 || load.IsStalled || load.IsSaturated {
+		w.narrowUntil, w.trialAt = now+wideningDelay, now+w.trialDelay
+	} else if load.GrowthRate > w.resumeGrowth {
 		w.narrowUntil = now + wideningDelay
-	} else if now >= w.narrowUntil {
+	}
+	if now >= min(w.narrowUntil, w.trialAt) {
 		w.resumeGrowth = 0
 	}
 }

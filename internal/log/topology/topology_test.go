@@ -118,11 +118,28 @@ func TestTreesWidenOnlyAfterLastingLowGrowth(t *testing.T) {
 		{wideningDelay - time.Second, Load{GrowthRate: 0.5e6}, narrowFanOut},
 		{time.Second, Load{GrowthRate: 0.5e6}, wideFanOut},
 		{time.Second, Load{GrowthRate: 0.8e6, IsSaturated: true}, narrowFanOut},
-		{time.Hour, Load{GrowthRate: 0.5e6}, narrowFanOut},
+		{minTrialDelay - 2*wideningDelay, Load{GrowthRate: 0.5e6}, narrowFanOut},
 		{wideningDelay, Load{GrowthRate: 0.3e6}, wideFanOut},
 	} {
 		now += step.elapsed
 		width.Update(step.load, now)
 		require.Equal(t, step.expected, width.GetFanOut(), "step %d", index)
 	}
+}
+
+func TestTreesWidenInTrialsAtSteadyLoad(t *testing.T) {
+	var width Width
+	var now time.Duration
+	measureNarrowTime := func() time.Duration {
+		startTime := now
+		width.Update(Load{GrowthRate: 200e3, IsSaturated: true}, now)
+		for ; width.GetFanOut() == narrowFanOut && now < startTime+24*time.Hour; width.Update(Load{GrowthRate: 200e3}, now) {
+			now += time.Second
+		}
+		return now - startTime
+	}
+	require.Equal(t, minTrialDelay, measureNarrowTime())
+	require.Equal(t, 2*minTrialDelay, measureNarrowTime(), "after a failed trial")
+	now += time.Hour
+	require.Equal(t, minTrialDelay, measureNarrowTime(), "after a successful trial")
 }
