@@ -53,6 +53,39 @@ func TestExternalDelayRefusesNoWrite(t *testing.T) {
 	}
 }
 
+// withDeepBuffers lets the log build a queue in the network that delays pings as much as bulk data.
+func withDeepBuffers(trigger overloadTrigger) overloadTrigger {
+	return overloadTrigger{trigger.name, func(ctx context.Context, r *overloadRun) {
+		for _, member := range r.members {
+			member.store.Link.SetQueueDuration(400 * time.Millisecond)
+		}
+		trigger.run(ctx, r)
+	}}
+}
+
+func TestLatencyRecoversAfterBurstIntoDeepBuffers(t *testing.T) {
+	t.Parallel()
+	r := runOverload(t, 1, overloadScenario{21, 20 * simlink.Mbps, 0.3e6}, withDeepBuffers(overloadTriggers[0]), maxRecoveryTime+3*time.Second)
+	require.LessOrEqual(t, r.computeRecoveryTime(), maxRecoveryTime, r.formatSeconds())
+}
+
+// BenchmarkDeepBuffers reports means over seeds in simulated time. Run it with -benchtime 3x.
+func BenchmarkDeepBuffers(b *testing.B) {
+	for _, scenario := range []overloadScenario{{7, 20 * simlink.Mbps, 0.6e6}, {21, 20 * simlink.Mbps, 0.3e6}} {
+		for _, trigger := range overloadTriggers {
+			b.Run(fmt.Sprint(scenario, "/", trigger.name), func(b *testing.B) {
+				reportMeans(b, func(seed uint64) map[string]float64 {
+					r := runOverload(b, seed, scenario, withDeepBuffers(trigger), 10*time.Second)
+					if testing.Verbose() {
+						b.Log(r.formatSeconds())
+					}
+					return map[string]float64{"recovery-s": r.computeRecoveryTime().Seconds(), "trigger-MB/s": computeCommitRate(r.seconds[r.triggerStart:r.triggerEnd]) / 1e6}
+				})
+			})
+		}
+	}
+}
+
 // BenchmarkExternalDelay reports means over seeds in simulated time. Run it with -benchtime 3x.
 func BenchmarkExternalDelay(b *testing.B) {
 	for _, scenario := range []overloadScenario{{7, 1000 * simlink.Mbps, 4.5e6}, {35, 1000 * simlink.Mbps, 4.5e6}} {

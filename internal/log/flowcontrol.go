@@ -78,6 +78,7 @@ type flowControl struct {
 	shared, own flow.Level
 	// sharedBacklog and ownBacklog are the backlog delays in them.
 	sharedBacklog, ownBacklog flow.Level
+	attribution               flow.Attribution
 	sampledAt                 time.Duration
 }
 
@@ -104,6 +105,9 @@ func (f *flowControl) update(storeDelay time.Duration) {
 		queues.memberDelay = max(queues.memberDelay, uplink.flow.GetQueueDelay(f.now), sharedBacklog)
 	} else {
 		f.sendReports(f.group.members[1:], queues, backlogs)
+		if f.attribution.Update(sharedBacklog, sharedDelay, f.now) {
+			backlogs, sharedBacklog = queues, sharedDelay
+		}
 	}
 	f.shared.Update(sharedDelay, f.now)
 	f.own.Update(max(sharedDelay, queues.memberDelay), f.now)

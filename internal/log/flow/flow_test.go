@@ -158,3 +158,20 @@ func TestBacklogDelayOmitsDelayOfPing(t *testing.T) {
 		require.Equal(t, row.expected, link.GetBacklogDelay(now), "the ping is %v late", row.pingDelay)
 	}
 }
+
+func TestQueueIsAttributedToLogAfterLastingBacklogWhileItDrains(t *testing.T) {
+	var attribution Attribution
+	var now time.Duration
+	isAttributedAfter := func(duration, backlogDelay, queueDelay time.Duration) (isAttributed bool) {
+		for end := now + duration; now < end; {
+			now += SampleInterval
+			isAttributed = attribution.Update(backlogDelay, queueDelay, now)
+		}
+		return isAttributed
+	}
+	require.False(t, isAttributedAfter(time.Minute, 0, 3*TargetDelay))
+	require.False(t, isAttributedAfter(minOverloadTime/2, TargetDelay, 3*TargetDelay), "after a short backlog")
+	require.True(t, isAttributedAfter(minOverloadTime, TargetDelay, 3*TargetDelay))
+	require.True(t, isAttributedAfter(attributionPeriod/2, 0, TargetDelay), "while the windows keep the queue short")
+	require.False(t, isAttributedAfter(drainTimeout+SampleInterval, 0, 3*TargetDelay), "once they do not")
+}

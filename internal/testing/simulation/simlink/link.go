@@ -37,7 +37,7 @@ type Link struct{ inbound, outbound port }
 
 // New returns an Unlimited link.
 func New(simulation *simscheduler.Simulation) *Link {
-	return &Link{inbound: port{simulation: simulation}, outbound: port{simulation: simulation}}
+	return &Link{inbound: port{simulation: simulation, queueDuration: QueueDuration}, outbound: port{simulation: simulation, queueDuration: QueueDuration}}
 }
 
 // SetRate limits each direction. It also applies to the bytes that are already queued.
@@ -45,6 +45,11 @@ func (l *Link) SetRate(rate Rate) { l.SetRates(rate, rate) }
 
 // SetRates is SetRate for an asymmetric link.
 func (l *Link) SetRates(inbound, outbound Rate) { l.inbound.rate, l.outbound.rate = inbound, outbound }
+
+// SetQueueDuration replaces QueueDuration in each direction.
+func (l *Link) SetQueueDuration(duration time.Duration) {
+	l.inbound.queueDuration, l.outbound.queueDuration = duration, duration
+}
 
 // CountSentBytes returns the total that has left the machine.
 func (l *Link) CountSentBytes() int64 { return l.outbound.byteCount }
@@ -54,9 +59,10 @@ func (l *Link) CountReceivedBytes() int64 { return l.inbound.byteCount }
 
 // port is one direction of a link. While queue is not empty, a timer runs for its first segment.
 type port struct {
-	simulation *simscheduler.Simulation
-	rate       Rate
-	queue      []segment
+	simulation    *simscheduler.Simulation
+	rate          Rate
+	queueDuration time.Duration
+	queue         []segment
 	// streamCount streams have undelivered bytes.
 	streamCount int
 	byteCount   int64
@@ -68,7 +74,7 @@ type segment struct {
 }
 
 // computeWindow returns one stream's share of the queue, in bytes.
-func (p *port) computeWindow() int { return p.rate.countBytes(QueueDuration) / p.streamCount }
+func (p *port) computeWindow() int { return p.rate.countBytes(p.queueDuration) / p.streamCount }
 
 func (p *port) enqueue(byteCount int, onTransmitted func()) {
 	if p.queue = append(p.queue, segment{byteCount, onTransmitted}); len(p.queue) == 1 {
