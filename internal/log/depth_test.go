@@ -92,6 +92,18 @@ func TestSubmittedBatchPrecedesItsAnnouncementToFollowers(t *testing.T) {
 	require.Equal(t, []logformat.Batch{batch}, p.tree.downstream.unsent.batches)
 }
 
+// starveMembers pauses each member for most of the time, as too few processors do.
+func starveMembers(c *faultyCluster) {
+	const duration, maxPause, maxRunTime = 8 * time.Second, 150 * time.Millisecond, 50 * time.Millisecond
+	for _, member := range c.members {
+		for elapsed := time.Duration(0); elapsed < duration; elapsed += c.simulation.DrawDuration(0, maxRunTime) {
+			c.simulation.AfterFunc(elapsed, member.process.Pause)
+			elapsed += c.simulation.DrawDuration(time.Millisecond, maxPause)
+			c.simulation.AfterFunc(elapsed, member.process.Resume)
+		}
+	}
+}
+
 // BenchmarkDepth reports the latencies of each level of narrow trees, in simulated time. Run it with -benchtime 3x.
 func BenchmarkDepth(b *testing.B) {
 	for _, memberCount := range []int{35, 100} {
@@ -99,7 +111,7 @@ func BenchmarkDepth(b *testing.B) {
 			name      string
 			delayUnit time.Duration
 			inject    func(*faultyCluster)
-		}{{"short-hops", 0, nil}, {"long-hops", 500 * time.Microsecond, nil}, {"stalls", 250 * time.Microsecond, stallMembers}} {
+		}{{"short-hops", 0, nil}, {"long-hops", 500 * time.Microsecond, nil}, {"stalls", 250 * time.Microsecond, stallMembers}, {"starved", 0, starveMembers}} {
 			b.Run(fmt.Sprintf("%d/%s", memberCount, row.name), func(b *testing.B) {
 				reportScale(b, scaleScenario{
 					memberCount: memberCount, writeRate: 4500, paddingBytes: 1000, delayUnit: row.delayUnit, inject: row.inject,

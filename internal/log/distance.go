@@ -76,8 +76,16 @@ func (t *tree) handleDistanceMessage(sender *peerState, received message) {
 		t.sendTo(sender.ID, distanceReport{m.sentAt, t.group.storeDistance.GetLatency(), t.role.isDistant})
 	case distanceReport:
 		d := &sender.distance
-		d.ObserveRoundTrip(t.now - m.querySentAt)
+		t.observeDistance(sender, t.now-m.querySentAt, sender == t.upstream.parent)
 		d.StoreLatency, d.isDistant, d.reportedAt = m.storeLatency, m.isDistant, t.now
+	}
+}
+
+// observeDistance takes a round trip to peer. isUpstream means that peer is this member's parent, or a possible one.
+func (t *tree) observeDistance(peer *peerState, roundTrip time.Duration, isUpstream bool) {
+	if peer.distance.ObserveRoundTrip(roundTrip) && isUpstream && t.role.isDistant {
+		// A link that had been slow since the start has recovered, so it was no distance.
+		t.group.storeDistance = topology.StoreDistance{}
 	}
 }
 

@@ -149,9 +149,17 @@ func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]
 			claimCounts = append(claimCounts, member.store.RequestCounts[simstore.OperationCreate])
 		}
 		downloadedBytes = 0
+		countParentChanges := func() (count float64) {
+			for _, member := range c.members {
+				count += float64(member.Status().ParentChangeCount)
+			}
+			return count
+		}
+		parentChangeCount := countParentChanges()
 		firstPosition := c.acknowledgedPosition
 		runLoad(scenario.duration)
 		positionCount := float64(max(c.acknowledgedPosition-firstPosition, 1))
+		figures["parent-changes/s"] = (countParentChanges() - parentChangeCount) / seconds
 		figures["PUT/s"] = float64(c.bucket.RequestCounts[simstore.OperationCreate]) / seconds
 		figures["GET/s"] = float64(c.bucket.RequestCounts[simstore.OperationGet]) / seconds
 		figures["log-copies-from-store"] = float64(downloadedBytes) / max(scenario.writeRate*float64(scenario.paddingBytes)*seconds, 1)

@@ -230,11 +230,7 @@ func (t *tree) handleParentReport(sender *peerState, m parentReport) {
 		return // A duplicate, or a referral that was sent while this member was in the core.
 	}
 	sample, maxSample := t.now-m.reportSentAt, maxRoundTripSample
-	if t.role.isDistant && sample < sender.distance.GetRoundTrip()*3/4 {
-		// A link that had been slow since the start has recovered, so it was no distance.
-		t.group.storeDistance = topology.StoreDistance{}
-	}
-	if sender.distance.ObserveRoundTrip(sample); sender.distance.IsRemote() {
+	if t.observeDistance(sender, sample, true); sender.distance.IsRemote() {
 		maxSample += sender.distance.GetRoundTrip()
 	}
 	l.observeRoundTrip(min(max(sample, 1), maxSample))

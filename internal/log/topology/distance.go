@@ -6,7 +6,8 @@ const (
 	// minRemoteRoundTrip separates the links between regions from those between zones, which take up to 2 ms.
 	minRemoteRoundTrip = 20 * time.Millisecond
 	// A link is remote once minRoundTripCount round trips were all that long.
-	minRoundTripCount = 4
+	minRoundTripCount    = 4
+	referenceSampleCount = 16
 	// The lowest of minStoreSampleCount latencies is worth comparing, and that of settledStoreSampleCount close to the limit.
 	minStoreSampleCount     = 8
 	settledStoreSampleCount = 32
@@ -46,12 +47,21 @@ func (d *StoreDistance) IsSettled() bool { return d.latency.sampleCount >= settl
 // PeerDistance measures how far a peer is from this member. It may be neither local nor remote.
 type PeerDistance struct {
 	roundTrip minimum
+	// reference is the lowest of the first referenceSampleCount round trips, or the last one that was much shorter.
+	reference time.Duration
 	// StoreLatency is the peer's StoreDistance.GetLatency.
 	StoreLatency time.Duration
 }
 
-// ObserveRoundTrip adds a sample.
-func (d *PeerDistance) ObserveRoundTrip(sample time.Duration) { d.roundTrip.observe(sample) }
+// ObserveRoundTrip adds a sample, and reports whether it shows that the link has become much faster.
+// The lowest sample is no reference for that, because it can fall in small steps.
+func (d *PeerDistance) ObserveRoundTrip(sample time.Duration) (isFaster bool) {
+	isFaster = sample < d.reference*3/4
+	if d.roundTrip.observe(sample); isFaster || d.roundTrip.sampleCount <= referenceSampleCount {
+		d.reference = d.roundTrip.value
+	}
+	return isFaster
+}
 
 // GetRoundTrip returns the lowest sample.
 func (d *PeerDistance) GetRoundTrip() time.Duration { return d.roundTrip.value }

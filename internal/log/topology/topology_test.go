@@ -143,3 +143,13 @@ func TestTreesWidenInTrialsAtSteadyLoad(t *testing.T) {
 	now += time.Hour
 	require.Equal(t, minTrialDelay, measureNarrowTime(), "after a successful trial")
 }
+
+func TestRoundTripThatFallsInStepsShowsFasterLink(t *testing.T) {
+	var distance PeerDistance
+	for range referenceSampleCount {
+		require.False(t, distance.ObserveRoundTrip(48*time.Millisecond))
+	}
+	require.False(t, distance.ObserveRoundTrip(40*time.Millisecond))
+	require.True(t, distance.ObserveRoundTrip(33*time.Millisecond))
+	require.False(t, distance.ObserveRoundTrip(30*time.Millisecond))
+}

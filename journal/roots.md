@@ -1,0 +1,45 @@
+# Roots: the cost of a tree's levels
+
+## Problem
+
+Each level of a narrow tree added about 14 ms to a write on separate machines ([growth-target.md](growth-target.md)). A batch climbed the tree, and the opening, the announcement and the proofs descended it.
+Only the batches of the whole log need the tree, to bound each member's upload. The limit for any follower is therefore the latency of the first level: one round trip more than the core's.
+
+## Decision
+
+A follower below the first level also has a *root*, a core member of its zone. It sends the root its batches and its requests for proofs, and gets openings, announcements and identity proofs from it.
+The log's batches descend the tree while the claims are in flight, which takes longer than three hops. If they are late, the follower reads the entry from the store, so a stalled ancestor delays it by about one GET.
+
+A root serves at most 16 such followers. A follower without one uses its parent as before: beside a core of 0.4, in a zone without a core member, or in a distant region.
+Nothing changes for safety. A core member has always taken submissions and requests for proofs from any peer, and an announcement counts only with its checksum.
+
+## Measured
+
+`BenchmarkDepth`: 35 members in narrow trees, 4.5 MB/s of log, in simulated time. Figures are p50 / p99 in ms. *Long* hops take 1-8 ms. With *stalls*, hops take 0.5-4 ms, and every 200 ms one member pauses for 50-300 ms.
+
+| Means of three seeds | All writes | Core | Level 1 | Level 2 | Level 3 | All reads |
+|---|---|---|---|---|---|---|
+| Short hops, before | 48 / 77 | 44 / 72 | 47 / 76 | 49 / 78 | 51 / 79 | 35 / 52 |
+| With roots | 47 / 74 | 45 / 72 | 47 / 74 | 47 / 74 | 47 / 74 | 33 / 50 |
+| Long hops, before | 84 / 137 | 60 / 87 | 74 / 110 | 89 / 130 | 105 / 148 | 63 / 92 |
+| With roots | **71 / 108** | 60 / 87 | 74 / 109 | 74 / 109 | 74 / 110 | **54 / 74** |
+| Stalls, before | 71 / 257 | 55 / 97 | 65 / 236 | 75 / 265 | 82 / 273 | 51 / 227 |
+| With roots | 63 / 223 | 55 / 98 | 65 / 253 | 65 / 239 | 65 / 200 | 45 / 188 |
+
+The busiest member sends 3,500-3,800 messages a second instead of 2,300-2,700, and receives 6,700-7,400 instead of 5,400-5,900. Its upload in bytes, the zone crossings, the PUTs and the GETs are the same or lower.
+
+## What still stands in the way
+
+- A follower notices a stalled root or first-level parent only after a heartbeat and its timeout, about 200 ms. Those stalls make up most of the p99 above.
+- Waiting 50 ms for late batches, instead of 10 ms and two round trips, gave a p99 of 230 against 213 with stalls, in one seed, and the same downloads.
+
+## Trees that never widened
+
+One saturated sample at 200 KB/s narrowed the trees until the log's growth halved, which a steady load never does. They now narrow only for a [backlog delay](external-delay.md), and widen in a trial after 5 minutes without one.
+A trial that saturates the links again doubles that time, up to 160 minutes. Above 1 MB/s of log there is no trial.
+
+## A recovered link that still counted as distant
+
+The further pings changed the draws of `TestStragglerStopsRacingUntilItsLinkRecovers`, and its member stayed distant for 1.7 s. It takes a round trip below 3/4 of the lowest one for a recovery, but the lowest fell in smaller steps.
+The reference is now the lowest of the first 16 samples. That removes one cause only: 11 of 40 other seeds still miss the test's limit, against 11 of 60 before.
+In three traced seeds the member returned, compared its few new samples of the store with its peers' many, and left the core again for 2 s. Waiting for 32 samples instead of 8 did not help.
