@@ -170,9 +170,11 @@ func (t *tree) describeSurroundings(core []topology.Member) (s topology.Surround
 	return s
 }
 
-// getStoreSampleInterval returns the longest time between two GETs that keeps the comparison with remote peers current.
+// getStoreSampleInterval returns the longest time between two GETs that keeps the comparison with remote peers current, or lets a follower join the core.
 func (g *group) getStoreSampleInterval() time.Duration {
 	switch {
+	case g.needsProbe:
+		return heartbeatInterval
 	case !g.hasRemotePeer:
 		return distantFuture - distantPast
 	case g.storeDistance.IsSettled():

@@ -111,6 +111,8 @@ type group struct {
 	// hasShortHops belongs to broadcastProposal.
 	hasShortHops  bool
 	hasRemotePeer bool
+	// needsProbe means that this follower joins the core once the store has answered it.
+	needsProbe bool
 }
 
 func newGroup(step *stepContext, self Peer, coreSize int) *group {

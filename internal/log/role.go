@@ -106,7 +106,10 @@ func (t *tree) countGroupMembers() int {
 // leaveCoreIfSurplus runs before each heartbeat of a core member.
 func (t *tree) leaveCoreIfSurplus() {
 	core := t.listCore()
-	if t.now < t.role.stayUntil || t.host.describePace().isStalled || !t.isSurplus(core) {
+	// On busy processors a position is always overdue, and a large core keeps them busy.
+	pace := t.host.describePace()
+	isStalled := pace.isStalled && t.now-pace.writeCommittedAt > silenceTimeout
+	if t.now < t.role.stayUntil || isStalled || !t.isSurplus(core) {
 		return
 	}
 	// Nobody forwards a follower's messages.
@@ -159,6 +162,7 @@ func getCoreState(canClaim bool) parentState {
 // isCoreNeeded reports whether this follower should join the core now.
 func (t *tree) isCoreNeeded() bool {
 	r, u := &t.role, &t.upstream
+	t.group.needsProbe = false
 	if u.parent == nil {
 		return t.isDue(u.orphanedAt + racerTimeout + t.getQueueDelay())
 	}
@@ -172,6 +176,11 @@ func (t *tree) isCoreNeeded() bool {
 	}
 	if r.vacantSince == distantFuture {
 		r.vacantSince, r.vacancyDraw = max(t.now, r.leftCoreAt+rejoinDelay), t.random.Float64()
+	}
+	// If most of the core cannot claim, the store may have stalled. All followers would then join in turn, each before it notices.
+	if 2*u.vacancyCount > t.group.coreSize && t.host.describePace().probedAt < r.vacantSince {
+		t.group.needsProbe = t.isDue(r.vacantSince)
+		return false
 	}
 	// About one follower for each vacancy joins before the others hear of it.
 	followerCount := max(t.countGroupMembers()-len(u.view.coreIDs), 1)

@@ -48,7 +48,7 @@ func (p *protocol) describePace() pace {
 		putP5: p.health.putLatency.p5, putHedgeDelay: p.health.putLatency.getHedgeDelay(), writeCommittedAt: p.writes.committedAt,
 		growthRate: p.growth.bytesPerSecond, meanEntryBytes: p.growth.meanEntryBytes, queueMargin: p.flow.getMargin(), isCongested: p.flow.own.IsCongested(),
 		sharedQueueMargin: p.flow.shared.GetMargin(), isGroupSaturated: p.flow.sharedBacklog.IsSaturated(), isStalled: p.isPrefixOverdue(0),
-		isConsumerFull: p.isConsumerFull,
+		isConsumerFull: p.isConsumerFull, probedAt: p.flow.store.GetProbeTime(),
 	}
 }
 

@@ -59,6 +59,8 @@ type pace struct {
 	probeSlowdown        float64
 	putP5, putHedgeDelay time.Duration
 	writeCommittedAt     time.Duration
+	// probedAt is when the newest GET was sent that has shown the store to answer this member.
+	probedAt time.Duration
 	// growthRate is in bytes per second.
 	growthRate, meanEntryBytes float64
 	// queueMargin is from flowControl.getMargin. sharedQueueMargin leaves out this member's own links.

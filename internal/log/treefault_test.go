@@ -1,6 +1,7 @@
 package log
 
 import (
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -238,4 +239,18 @@ func TestNewCoreMemberAwaitsHeartbeatsBeforeAClaimantIsForeign(t *testing.T) {
 	require.False(t, p.isForeign(unheardID))
 	p.now += racerTimeout
 	require.True(t, p.isForeign(unheardID))
+}
+
+// Each further core member exchanges messages with all others, which a cluster that is short of processors cannot afford.
+func TestStoreStallSendsNoFollowerIntoTheCore(t *testing.T) {
+	t.Parallel()
+	c := &faultyCluster{testCluster: newTestCluster(t, 1)}
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 35)
+		c.sleep(ctx, 2*rejoinDelay)
+		c.runLoad(ctx, 2*time.Second, 2, 2)
+		c.bucket.Outage = simstore.OutageDropRequests
+		c.runLoad(ctx, 5*time.Second, 2, 2)
+		require.Equal(t, 7, len(c.listCoreMembers()))
+	})
 }

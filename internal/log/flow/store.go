@@ -31,6 +31,9 @@ type StoreLink struct {
 // ObserveProbe takes the answer to such a GET.
 func (s *StoreLink) ObserveProbe(sentAt time.Duration) { s.probedAt = max(s.probedAt, sentAt) }
 
+// GetProbeTime returns when the newest of those GETs was sent.
+func (s *StoreLink) GetProbeTime() time.Duration { return s.probedAt }
+
 // GetOverdueTime returns the queue delay of transfers that have no answer yet, and were expected at dueAt.
 // It counts only as far as GETs have overtaken them, so a store that answers nothing shows no queue.
 func (s *StoreLink) GetOverdueTime(dueAt time.Duration) time.Duration {
