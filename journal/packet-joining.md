@@ -64,3 +64,39 @@ Reads then took 88 ms instead of 67 at p50, and writes gained nothing. Below 36,
 The saving for each connection is the same at both loads, so it could not tell them apart.
 
 Only the responses to reads, and watch responses with events, wait. Any other frame sends them along, and so do 16 KiB of output. A stale read that is answered on arrival does not wait.
+
+## Results
+
+570 connections as above, behind a router that passes about 30,000 packets a second in both directions together (`tc tbf` with an overhead of 30,000 bytes a packet, and a queue of 100 ms).
+Three alternating runs; the later build also has the other changes of that day. No run had an error or a wrong answer.
+
+| | Packets sent; received | Write | Read | Event |
+|---|---|---|---|---|
+| Without a limit, before, one run | 20.6; 18.3 | 70 / 87 | 69 / 86 | 74 / 93 |
+| Before | 14.3-14.4; 13.2 | 377-397 / 451-487 | 348-360 / 414-447 | 348-360 / 414-451 |
+| After | 11.8-11.9; 14.5-14.6 | 100-116 / 166-211 | 139-154 / 205-256 | 139-152 / 207-252 |
+
+Half a share is below 36,000 messages a second, so these runs tolerate a queue of 20 ms. With 3 ms, writes had 82 / 116 and reads 124 / 172, in one run.
+At 22,000 packets a second the queue stayed full even at the longest delay: writes had 393 / 467 against 696 / 1,311, and events 406 / 483 against 2,359 / 10,617, in one run each.
+
+400 stock clients without a limit sent 14,100 packets a second instead of 17,200, and received 16,000 instead of 17,400, at the same latency. That is the gain of the later answer to their pings, in one run.
+
+## What stands in the way
+
+A delay of 80 ms leaves 16,900 packets of 27,600 for 400 connections, where the limit is about 11,000. Of those, 6,600 are requests, 3,700 the member's acknowledgements and 2,800 the clients'.
+On the VMs the received packets are now the larger part. Only a client that joins its requests, or the proxy, can reduce them.
+
+## The input path on a saturated processor
+
+One member on one core was offered 110,000 default reads a second on 570 connections, and answered 88,000, at 11 µs each. One profile of 5 s, with joining active:
+
+| Work | Share |
+|---|---|
+| `recvfrom`, with the acknowledgements that it sends | 19% |
+| Clearing `TCP_QUICKACK` | 4% |
+| HTTP/2 frames and headers | 12% |
+| Decoding and admission | 14% |
+| The read and its response | 22% |
+| Socket writes | 8% |
+
+Lookups in the map of a connection with over 14 open streams are 8%, within those rows. They are cache misses, which would move to the insertion and deletion that follow, so nothing was changed.

@@ -48,19 +48,28 @@ Each put succeeded or was refused, and none hung.
 ## Results
 
 All processes shared four cores. The burst is 5 MB/s for 15 s, and the figure is the lowest rate of acknowledged writes in any 5 s of it, in MB/s. No run lost a lease or closed a channel.
+The versions alternated, and the later one also has the other changes of that day.
 
 | Clients | Before | After |
 |---|---|---|
 | 600 stock clients, 16 KB | 1.56 | 1.68 |
-| 600 Go clients, 16 KB | 0.45 | 1.68 |
+| 600 Go clients, 16 KB | 0.45, 0.22, 0.47 | 1.68, 1.57, 1.59 |
 | 300 stock clients, 200 KB | 0.88 | 1.24 |
 | 300 Go clients, 200 KB | 0.28 | 1.20 |
 
-One stock client on 40 Mbit/s renewed 1,000 leases of 5 s, and kept 3,000 puts of 10 KB in flight. Before, all 1,000 channels closed, at 438 puts a second. After, none did, at 422.
+One stock client on 40 Mbit/s renewed 1,000 leases of 5 s, and kept 3,000 puts of 10 KB in flight. Before, all 1,000 channels closed in each of three runs, at 438-440 puts a second. After, none did, at 407-436.
+
+Without congested links, one client in a closed loop, and builds that differ only in this mechanism:
+
+| Puts a second, two runs | Without | With |
+|---|---|---|
+| 200 of 100 KB in flight, on 400 Mbit/s | 484, 493 | 500, 492 |
+| 3,000 of 10 KB, with the processors and the memory for requests as the limits | 23,400, 24,100 | 22,400, 21,300 |
 
 ## Cost and limits
 
 - A write above 2 KiB takes one more round trip while its connection has the narrow window. A refused one still costs 2 KiB.
 - Writes of up to 2 KiB, and those over JSON, cross the link as before. A reverse proxy receives the whole request, so only its link to the member gains.
+- Go clients still repeat their waiting writes until their deadline, so writes were slow for 5 s after the burst, against 4-8 s before.
 - Before the first sign of the overload, and for up to one sweep after it, writes cross in full.
 - These refusals count in `tailrace_admission_refused_total`, but not in `grpc_server_handled_total`, because no handler has started.
