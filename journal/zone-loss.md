@@ -71,7 +71,7 @@ The clients learn of the kill after about 50, and the last is connected after 15
 One cause of the wait is Linux's table of open files. It doubles on demand, and a process with threads then waits for an RCU grace period: a loop of `dup` stalled for 29-36 at each power of two from 256 on.
 A survivor grows from 570 to 1,000 connections beside its other files, and the generator is just below 4,096. Both now allocate the table at their start.
 
-**The gain is not shown.** Four alternating pairs with the new generator gave 170, 184, 170 and 127 with the old members, and 197, 182, 145 and 162 with the new ones. The host withheld 35-600 CPU seconds in all runs but the one with 127, against 0.5-6 above.
+A member with 570 connections now completes 500 more in 24-26 instead of 51-54 (three alternating runs). **The gain in the worst second is not shown.** Four alternating pairs with the new generator gave 170, 184, 170 and 127 with the old members, and 197, 182, 145 and 162 with the new ones. The host withheld 35-600 CPU seconds in all runs but the one with 127, against 0.5-6 above.
 
 ## A silent zone
 

@@ -3,10 +3,14 @@ package log
 import (
 	"time"
 
+	"github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
 const (
+	kindBodyLimitReport = 80
+
 	// bodyLimitLifetime is how long after a rejection this member assumes the limit. An operator may have raised it since.
 	bodyLimitLifetime = time.Minute
 	// minBodyLimitBytes is the least limit that is worked around. A lower one counts as an outage of the store.
@@ -21,6 +25,14 @@ type bodyLimit struct {
 	// rejectedBytes is the total payload of the smallest rejected claim. It counts until expiresAt.
 	rejectedBytes int
 	expiresAt     time.Duration
+}
+
+// bodyLimitReport tells followers, which send no claims, of the limit at which their parent has dropped a submission.
+type bodyLimitReport struct{ rejectedBytes uint64 }
+
+func (m bodyLimitReport) writeTo(w *codec.Writer) {
+	w.WriteUint(kindBodyLimitReport)
+	w.WriteUint(m.rejectedBytes)
 }
 
 func (l bodyLimit) isKnown(now time.Duration) bool { return now < l.expiresAt }
@@ -45,6 +57,16 @@ func (p *protocol) observeOversizedClaim(batches []logformat.Batch) {
 	for _, batch := range batches {
 		byteCount += len(batch.Payload)
 	}
+	p.observeBodyLimit(byteCount)
+}
+
+func (p *protocol) handleBodyLimitReport(sender *peerState, m bodyLimitReport) {
+	if sender == p.tree.upstream.parent {
+		p.observeBodyLimit(int(min(m.rejectedBytes, objectstore.MaxObjectBytes)))
+	}
+}
+
+func (p *protocol) observeBodyLimit(byteCount int) {
 	if byteCount < minBodyLimitBytes {
 		return
 	}
@@ -61,6 +83,8 @@ func (p *protocol) dropIfOversized(batch *pooledBatch) {
 	if p.bodyLimit.isKnown(p.now) && len(batch.Payload) >= p.bodyLimit.rejectedBytes && batch.isPending(p.now) {
 		if batch.isOversized = true; batch.isOwn {
 			p.effects.oversizedSequences = append(p.effects.oversizedSequences, batch.ID.Sequence)
+		} else if batch.isAdopted || batch.hasOrigin && batch.originID == p.group.self.ID {
+			p.sendToEach(p.tree.downstream.followers, bodyLimitReport{uint64(p.bodyLimit.rejectedBytes)})
 		}
 	}
 }

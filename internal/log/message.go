@@ -228,6 +228,8 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = readFlowMessage(r, kind)
 	case kindReplayReport:
 		decoded = replayReport{r.ReadUint(), r.ReadUint(), r.ReadBool()}
+	case kindBodyLimitReport:
+		decoded = bodyLimitReport{r.ReadUint()}
 	case kindRelayRequest:
 		decoded = relayRequest{codec.ReadList(r, r.ReadUint), r.ReadBytes()}
 	case kindDistanceQuery, kindDistanceReport:

@@ -131,6 +131,8 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		p.handleIdentityRequest(m)
 	case replayReport:
 		p.handleReplayReport(sender, m)
+	case bodyLimitReport:
+		p.handleBodyLimitReport(sender, m)
 	case entryRequest:
 		p.relay.handleEntryRequest(sender, m)
 	case entryResponse:

@@ -37,6 +37,9 @@ It was undone, because it made every old cluster depend on its worst member, for
 
 A running member could instead GET every position that the log can have reached since it last saw the tail. That was not built: after an outage of 4 s it takes about 1,800 GETs for each member,
 far above the budget for GETs, and the bound holds only if all members have the same `--put-budget`.
+The sound part of that bound is that no member claims over 64 positions above its committed prefix, so the log grows by at most the successful PUTs plus 64. Nothing bounds those PUTs: faults allow 1.4 times the budget,
+each member has its own flag, which no record carries, and clones have sent over twice the budget ([8.7](8.7-simulation-seeds.md)). A bound that is too low would let a member take a deleted range for the tail, which is what the listing prevents.
+So it needs a rate that the cluster's identity fixes and that claims enforce. Seven members would also send their 12,600 GETs just as the store returns, which takes over 2 s at S3's limit.
 
 ## Cost
 

@@ -34,6 +34,7 @@ Real processes, a store at 20-80 ms, entries of 1-2 MiB and a link limited by `t
 | 400 small entries, then 300 MiB, at 20 MB/s | 16 s | 46.0 s, 400 MiB | 19.2 s, 320 MiB |
 
 Most of the surplus is the audit of an applied entry every 5 s, which stays.
+Without a limit on the link, 350 entries with about 220 MiB took 1.5-2.0 s from the start to serving before, and 1.6-1.8 s after (three alternating runs).
 
 | Attempt | Result |
 |---|---|
