@@ -32,5 +32,5 @@ Eight real members at *k* = 5 served after 9 s. Before, none did after 90 s.
 
 A member that was slow for another reason, such as a busy store, can wait for a trial although its link is its own.
 On 35 machines, eight followers with links of their own were slow together while the log ran at 210 positions a second, and some then committed nothing for 14 s.
-An attempt ended a first suspension unless the continuing replay doubled its speed within 4.5 s. Six simulated members on separate links stayed suspended all the same, so it was not kept.
+An attempt ended a first suspension unless the continuing replay doubled its speed within 4.5 s. Six simulated members on separate links stayed suspended all the same, so it was not kept. `TestSlowReplaysOnSeparateLinksRunTogether` is expected to fail.
 Without peer links nothing changes: each replay still needs its own copy.

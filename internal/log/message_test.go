@@ -27,6 +27,7 @@ var (
 		identityProof{Batches: []logformat.BatchReference{{ID: sampleEntry.Batches[0].ID, Nonce: 1 << 63}}},
 		identityRequest{reference: logformat.BatchReference{ID: sampleEntry.Batches[0].ID, Nonce: 7}, hopCount: 2},
 		replayReport{committed: 4, speed: 120, hasFallenBack: true},
+		bodyLimitReport{rejectedBytes: 1 << 20},
 		proofRequest{requestID: 1 << 63},
 		proofResponse{requestID: 1 << 63, position: 4},
 		linkReport{unheardIDs: []uint64{1}, unreachableIDs: []uint64{1, 2}, lateIDs: []uint64{3}, followerCount: 4, writeRate: 5, isLeaving: true},

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 )
 
@@ -124,6 +126,25 @@ func TestReplayThatLosesGroundDuringItsTurnGoesLast(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowReplaysOnSeparateLinksRunTogether(t *testing.T) {
+	const spacing, expectedProgress = 100, 450
+	t.Parallel()
+	runReplayCluster(t, func(c replayCluster) {
+		for c.members[0].position < 1200 {
+			c.writeFor(time.Second)
+		}
+		for index := range uint64(6) {
+			c.startReplay(index*spacing, c.newLink(1.2))
+		}
+		c.writeFor(30 * time.Second)
+		var progress []uint64
+		for index, member := range c.members[replayWriterCount:] {
+			progress = append(progress, member.position-uint64(index)*spacing)
+		}
+		assert.Greater(knownbug.ExpectFailure(t, "10.41"), slices.Min(progress), uint64(expectedProgress), "entries of each replay: %v", progress)
+	})
 }
 
 // entryDroppingTransport loses every entryResponse.

@@ -1,6 +1,6 @@
 # 10.41 Replays that share a link may never end
 
-Status: fixed. An independent check (a model) found it.
+Status: fixed, but slow replays on separate links [take turns too](../shared-replays.md#cost). An independent check (a model) found it.
 
 Fifteen members shared a link to the store of five times the log's rate. Seven were killed and restarted after 10 s, and none of them was ready 80-90 s later. The other eight served correctly, and two restarted members were ready in 25 s.
 Five members behind one such link in the store's region did not return after a drop of its bandwidth either.
