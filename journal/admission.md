@@ -83,7 +83,7 @@ It is first in, first out, and holds 32 positions' worth. Renewals and light wri
 
 ## Open
 
-[isolation.md](isolation.md) continues with the first two points, and with the refusal on arrival.
+[isolation.md](isolation.md) continues with the first two points, and with the refusal on arrival. [priority.md](priority.md) orders writes, reads and events.
 
 - **The cost of tolerating bursts.** On a link capped at 1/1.7 of the demand, over 18 s from the start, admitted reads had a p50 / p99 of 1,098 / 4,391 ms against 279 / 655 in 0.1.2,
   at the same rate (loaded machine). The wait needs about 10 s to reach the first refusal. Refusing once a queue has grown for 5 s was not tried, because the loss of a zone may look the same.
