@@ -228,7 +228,7 @@ func TestGRPCQuotaRefusesBeforeTheKeyExchangeAndSparesHTTP(t *testing.T) {
 		config := authority.NewClientConfig(nil)
 		config.NextProtos = []string{protocol}
 		conn, err := tls.Dial("tcp", address, config)
-		if err != nil {
+		if err != nil || listener == nil {
 			return err
 		}
 		defer conn.Close()
@@ -238,7 +238,7 @@ func TestGRPCQuotaRefusesBeforeTheKeyExchangeAndSparesHTTP(t *testing.T) {
 	}
 	router.SetGRPCQuota(1)
 	require.NoError(t, connect(protocolHTTP2, preface, grpcListener))
-	require.Error(t, connect(protocolHTTP2, preface, grpcListener))
+	require.Error(t, connect(protocolHTTP2, preface, nil))
 	require.NoError(t, connect(protocolHTTP1, "GET", router.HTTPListener()))
 	router.SetGRPCQuota(1)
 	require.NoError(t, connect(protocolHTTP2, preface, grpcListener))

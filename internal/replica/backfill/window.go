@@ -16,6 +16,8 @@ const (
 	// has none of the store's variance, and the chunks' own shows that they share the queue. maxLogDelay is half of flow.CongestionDelay.
 	maxQueueDelayBesideLog = 10 * time.Millisecond
 	maxLogDelay            = 20 * time.Millisecond
+	// A window of minYieldingChunks no longer yields, because busy processors can delay the log for the whole download.
+	minYieldingChunks = 2
 	// baselineRounds is how long the least latency is remembered.
 	baselineRounds = 256
 	// Durations are compared within a class of sizes, each half of the one before. The last class has all smaller ones.
@@ -62,7 +64,7 @@ func (w *chunkWindow) addSample(duration, logDelay time.Duration, fraction float
 	minimum := class.durations[0]
 	class.minimums, class.durations = append(class.minimums[max(len(class.minimums)+1-baselineRounds, 0):], minimum), class.durations[:0]
 	factor, maxDelay := 1.4, maxQueueDelay
-	if class.logDelaySum > samplesPerRound*maxLogDelay {
+	if class.logDelaySum > samplesPerRound*maxLogDelay && w.size > minYieldingChunks {
 		maxDelay = maxQueueDelayBesideLog
 	}
 	class.logDelaySum = 0

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // The store answers after 20-80 ms, and the responses then share the link equally, as TCP connections do.
@@ -70,5 +71,17 @@ func TestWindowYieldsToTheLogOnlyIfChunksShareItsQueue(t *testing.T) {
 			window.addSample(latency+test.chunkDelay, test.logDelay, 1)
 		}
 		assert.Equal(t, test.shrinks, window.size < previousSize, name)
+	}
+}
+
+func TestWindowKeepsMinimumSizeWhileTheLogStaysDelayed(t *testing.T) {
+	const latency, delay = 40 * time.Millisecond, 25 * time.Millisecond
+	window := newChunkWindow()
+	for range samplesPerRound {
+		window.addSample(latency, 0, 1)
+	}
+	for range 100 * samplesPerRound {
+		window.addSample(latency+delay, delay, 1)
+		require.Greater(t, window.size, 0.9*minYieldingChunks)
 	}
 }
