@@ -97,6 +97,8 @@ Before the changes to the replay, and just after a bulk load, it took 68 s at 12
 
 ### All members
 
+[Writes after a wipe of all members](wipe-of-all-members.md) has later changes and runs.
+
 Seven members with 20 GB at 1x, on links of 125 MB/s. The store's objects and two members' files were on tmpfs, and five members shared one disk. The store came from a run like the one above.
 
 ```sh

@@ -1,6 +1,6 @@
 # 6.51 Cold reads overload a partial member, which then refuses writes
 
-**Two causes are fixed; the run with 50 million keys has not been repeated.** Reads beyond the budget of ranged GETs should fail alone. But one member with 50 million keys
+**Fixed with 20 million keys; the run with 50 million has not been repeated.** Reads beyond the budget of ranged GETs should fail alone. But one member with 50 million keys
 also refused and timed out writes for about 35 s after its first answer, and writes failed on seven partial members with 20 GB at 1x. No answer was wrong.
 
 ## The first cause
@@ -35,3 +35,15 @@ Each read of a key that was written since the last flush thus repeated a lookup,
 | The preload of the head cache | It takes 30-37% of a member's processor time in its first 10 s, on at most half of the processors. Unchanged |
 | Admission waits for apply | Not in those 10 s on one machine: at most 17 calls waited at that gate. On the slowest VM, 52,000 did |
 | Resuming watches | They took the memory of range reads ([6.52](6.52-resuming-watches-exhaust-response-memory.md)) |
+
+## Further causes
+
+Profiles of seven wiped members on separate machines showed why writes still waited for apply. [Writes after a wipe of all members](../wipe-of-all-members.md) has the figures. There, the last write now fails 4 s after half of the members serve.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The first member took nearly all clients | A limit on connections while other members start | `TestFirstMemberAfterWipeLeavesClientsToThoseThatStart` in `tests/recovery` |
+| A read looked up a remote value in the index before its fetch was refused | It uses the location in the head cache | `TestRemoteValueOfCachedHeadNeedsNoLookup` |
+| The apply goroutine looked up each unflushed value that a transaction might read | A value that was written since `Open` is local | `TestValueWrittenSinceOpenIsListedWithoutLookup` |
+| The download kept a queue of 30 ms on the link | It yields to the log | `TestWindowYieldsToTheLogOnlyIfChunksShareItsQueue` |
+| The preload took half of the processors | It takes an eighth on a partial member that has caught up | None; it changes only speed |
