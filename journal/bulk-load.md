@@ -1,5 +1,20 @@
 # Bulk loads
 
+## Problem and limit
+
+A load of 20 GB took about 5 minutes on seven VMs, with idle disks and processors. With values of 1 KB, these bound it:
+
+| Resource | How it was counted | MB/s |
+|---|---|---|
+| One loader's 64 transactions in flight | 8 MB for each round trip of 100 ms | 80 |
+| `heavy_writes` beside any light caller | Measured; it allows a fifth more latency | 26-38 |
+| The apply task, before | 3.7-4.1 µs a put on an idle machine; on a VM whose host withheld 2-4 cores, 60-110 MB/s | 250 |
+| The store's link on the VMs | 375 MB/s, at about 1.45 bytes for each one written | 260 |
+| Compression, on the proposer's protocol task | 3.7 µs a put in a profile | 270 a member |
+| Pebble's one flush | 1.85 µs a put in a profile | 540 |
+
+So the limit is about 77 s on those VMs, if no member is slowed.
+
 ## Even waits
 
 [15.4](bugs/15.4-bulk-load-waits-on-one-member.md) has the cause. In the model of `internal/api/admission`, seven members apply 50,000 puts a second,
@@ -47,3 +62,56 @@ and are 424, 374 and 439 ms with none. The load took 26.5 and 28.6 s.
 | Waiting for any member | One at a tenth of the capacity held the load to 4,000 puts a second |
 
 **11.45** (23 grants on one member timed out after a bulk load) fits a member that the load had left behind, which now happens only to a much slower one. It was not reproduced, so this is a guess.
+
+## Apply
+
+Half of the apply task's time needed no order. A `helperPool` now takes those parts, and the writer runs any that no helper has begun. The changes were **timed only together**; the shares are from profiles.
+
+| Change | Share of the task before | After |
+|---|---|---|
+| A bucket is scanned from when it becomes oversized, not in `Commit` | 26% | 9% |
+| Events are copied in tasks of 256 KiB, and their slice is sized for transactions | 19% | 10% |
+| The count tree keeps the path to the last bucket | 9% | 7% |
+| A full row buffer is inserted in the background, and a split leaves room for a sorted run, which used to force a spill | 14% on a VM | Not profiled |
+| Heads are updated in tasks of 512 | 20% after the others | About 6% less time for each CPU second, in two noisy runs |
+
+Three alternating runs on an idle machine with 32 cores, before / after all changes of this file. `BenchmarkBulkLoad` had 8 processors and memory-backed files. The times are µs a put.
+
+| Values, order | Before | After | CPU time, before / after (medians) |
+|---|---|---|---|
+| 1 KB, sorted | 3.6-4.1 | 2.4-2.9 | 7.5 / 8.2 |
+| 1 KB, 64 sorted streams | 3.7-4.1 | 2.3-2.6 | 8.6 / 9.1 |
+| 1 KB, random | 3.8-4.5 | 3.1-3.4 | 10.1 / 11.3 |
+| 100 bytes, sorted | 2.7-2.8 | 2.2-2.7 | 4.6 / 4.9 |
+| 100 bytes, streams | 2.5-2.9 | 2.0-2.5 | 4.8 / 5.5 |
+| 100 bytes, random | 3.0-3.3 | 2.7-3.0 | 6.8 / 7.1 |
+| 100 KB, random | 107-114 | 110-127, **no gain** | 227 / 253 |
+
+The same runs had three members of 8 processors under `tailrace dev`, on a store at 20-80 ms:
+
+| | Before | After |
+|---|---|---|
+| `bench preload --data-size 3GB --preload-concurrency 384`, s | 23.6, 15.6, 15.5 | 10.5, 10.5, 11.0 |
+| The members' mean waits at the gates, ms | 37-378 | 11-17 |
+| A load with 128 in flight beside `bench probe`, MB/s | 26, 26, 38 | 34, 36, 38 |
+| That probe's write p99, ms | 90, 90, 90 | 91, 88, 87 |
+| Its read p99 | 71, 70, 72 | 73, 70, 70 |
+
+With three members on four shared cores, the probe's write p99 was worse in each of three pairs: 95, 121 and 100 ms before, and 107, 164 and 107 after. The cause was not sought.
+
+## At full size
+
+Seven VMs, 20 GB, 384 transactions in flight, one run each. The hosts withheld up to four cores from changing members, and the first run had other VMs than the last two.
+
+| Version | Last acknowledgement, s | All members have applied it, s |
+|---|---|---|
+| Before; two members refused writes and left service | 177 | 267 |
+| Paced by the slowest apply | 266 | About the same |
+| With the faster apply | 201 | About the same |
+
+That is 2.6 times the limit, so **the target of twice is missed**. The slowest member's apply stands in the way: in the second run it had a queue in most samples at 55-85 MB/s, while the others waited.
+
+Not tried:
+
+- Leaving behind a member that is several times slower than the rest from the start. The load would end sooner, with refusals and one member fewer, and all members would have the data no sooner.
+- Compressing batches outside the protocol task, and answering an entry's light commands before its heavy ones. Both would raise the rate beside light callers, which is an eighth of the rate without them.

@@ -17,7 +17,7 @@ On the VMs, one member held 253 of 384 transactions for 1.5 s and the others for
 They also report the delay of their apply. Once that is uneven, `heavy_writes` holds the writers that use the slowest member to its pace, on all members.
 
 **Cost.** A second small message to each peer every 100 ms, from members with heavy writers. Release 0.4 ignores it, and while such a member has heavy writers, all divide equally as before.
-A load through a member that is up to about twice as slow as the rest now runs at its pace, where it used to leave that member behind.
+A load runs at the pace of its slowest member, unless that falls 2 s behind. On VMs whose hosts withheld CPU time, the last acknowledgement of 20 GB came later than when such members were left behind: [bulk-load.md](../bulk-load.md#at-full-size).
 Beside a saturating load without light callers, renewals wait about 200 ms for apply, and at most 600 ms for long, instead of 25-100 ms.
 
 **Tests.** `TestLoaderWaitsEquallyOnAllMembers`, `TestBulkLoadFollowsSlowestApplyAndWaitsEquallyOnAllMembers`, `TestBulkLoadRecoversFromPausesOfOneMember` and `TestShareIsDividedEquallyUntilAllWritersReportWaits` in `internal/api/admission`.
