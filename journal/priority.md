@@ -18,6 +18,8 @@ The link carries about 7,000 such messages, so the limit is all writes and about
 | The link's limit outlasts an empty queue, and its floor is a fifth of the capacity (**kept**; two runs) | 432-441 | 487-549 / 1,040-2,359 | 2,191-2,419; 2,621-2,907 |
 | The queue is drained in 0.3 s instead of 1 s (not kept: the events' p99 was 9.4 s against 2.6) | 531 | 365 / 1,442 | 1,693; 3,198 |
 
+With windows that follow only the log's own backlog, no write failed, at 295 / 426, beside 1,741 reads and 3,014 events a second. The events' p99 was 12.6 s.
+
 The lower target was expected to be the fix, and did nothing alone. A trace showed why. Whenever the link's queue was empty, the processors counted as the bottleneck,
 and their guaranteed rate raised the limit from 7,000 to 45,000 calls a second.
 
@@ -58,3 +60,4 @@ The peak is about 9,000 writes, 69,000 calls with all writes served, and 117,000
 With three members on one core and an open loop of three times their capacity, input backs up in the sockets, where no gate sees it. All calls then take 5 s, and some renewals time out.
 Latency is normal 6-9 s after a burst of 10 s. While the log's window followed every delay, it shed most writes there, and the other calls had a p99 of 1.2-2.1 s.
 The processors' share that the regulator measures never reaches 90% on shared cores, so its limits start late or not at all.
+With `flow.MaxExternalDelay` at 120 ms instead of 320, no renewal failed in two runs, against 1-218 in three, and the median call took 1.0-1.5 s. It also served fewer writes, and was not run on separate machines.

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // addMixedFleet returns the writers, each of which shares the connection of a reader.
@@ -132,4 +135,20 @@ func TestLimitOfTheLinkOutlastsAnEmptyQueue(t *testing.T) {
 		m.regulator.observe(m.now, sample{inputDelay: inputDelay})
 		require.Less(t, m.gates[Serving].bucket.rate, 1.5*m.capacity)
 	}
+}
+
+func TestOverloadOfSharedProcessorsKeepsTheDelayShort(t *testing.T) {
+	m := newMemberModel(Serving)
+	addFleet(m, clientModel{rate: 2 * modelCapacity})
+	var maxDelay time.Duration
+	for step := range 20 * time.Second / probeInterval {
+		// Two other processes take their part of the processors.
+		busyTime := m.busyTime
+		m.run(probeInterval)
+		m.busyTime = busyTime + (m.busyTime-busyTime)/3
+		if step*probeInterval >= 15*time.Second {
+			maxDelay = max(maxDelay, m.takeSample().inputDelay)
+		}
+	}
+	assert.Less(knownbug.ExpectFailure(t, "11.33"), maxDelay, 500*time.Millisecond)
 }
