@@ -39,7 +39,7 @@ The host withheld processor time in two of them. Rates are scaled to all clients
 
 | | Writes a second | Their p99 | Reads a second | Failed renewals |
 |---|---|---|---|---|
-| Before | 2,800-8,900 | 1,507-3,309 | 82,000-115,000 | 0 |
+| Before, on four clusters in each run | 2,800-9,000 | 1,507-3,309 | 64,000-115,000 | 0 |
 | The changes above, and windows that follow only the log's own backlog | 7,700-9,800 | 1,163-2,326 | 53,000-67,000 | 0 |
 
 The peak is about 9,000 writes, 69,000 calls with all writes served, and 117,000 with writes displaced.
