@@ -65,6 +65,21 @@ func TestIndexFindsExactlyTheContainingRanges(t *testing.T) {
 	})
 }
 
+func TestSearchByAbbreviationAgreesWithComparisonOfKeys(t *testing.T) {
+	keys := rapid.StringMatching(`(p|prefix/)?(aaaaaaa)?[\x00ab]{0,3}`)
+	rapid.Check(t, func(t *rapid.T) {
+		var events []entry
+		key, expected := keys.Draw(t, "key"), 0
+		for _, eventKey := range rapid.SliceOfN(keys, 1, 6).Draw(t, "eventKeys") {
+			isRange := rapid.IntRange(0, 5).Draw(t, "kind") == 5
+			if events = append(events, entry{key: eventKey, isRange: isRange}); eventKey < key && !isRange {
+				expected++
+			}
+		}
+		require.Equal(t, expected, countBelow(sortByKey(events), key))
+	})
+}
+
 func TestWindowHoldsBoundedContiguousSuffix(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		maxBytes := rapid.IntRange(1, 1<<20).Draw(t, "maxBytes")
