@@ -33,9 +33,9 @@ const (
 // maxOperationsPerStep bounds a step after the recovery window was shortened. Each operation waits for a commit.
 const maxOperationsPerStep = 16
 
-// restoreReportDelay allows for the time until a downloaded chunk shows in a
-// record: it is sampled, and then waits for a heartbeat and its PUT.
-const restoreReportDelay = 5 * time.Second
+// restoreReportDelay allows for the time until a download's progress shows in a record. Two chunks take 11 s on the
+// slowest link that the self-test accepts. They count once complete, and then wait for a sample, a heartbeat and its PUT.
+const restoreReportDelay = 16 * time.Second
 
 // CollectorConfig configures NewCollector.
 type CollectorConfig struct {
