@@ -93,9 +93,8 @@ system call for each batch, so the next gain is in the transport.
 
 - A blocked stream holds one response: 256 KiB plus the rest of its last revision. From history, that
   response is the stream's own copy.
-- One history read has no limit on the revisions that it scans. A wide range with few changes, resumed
-  from far back, occupies a read slot for the whole scan, unless the member already has a watcher on
-  the same range, whose group knows its last change.
+- A wide range with few changes, resumed from before the [shared scan](watch-history.md), occupies a read
+  slot for up to a million log entries at a time.
 - While a stream waits for a history read, its other watchers wait too. Other streams do not.
 
 ## Do the tests catch bugs?
