@@ -17,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log"
+	"github.com/nilvane/tailrace/internal/log/flow"
 	"github.com/nilvane/tailrace/internal/log/logstore/mirror"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica/backfill"
@@ -193,6 +194,9 @@ func (r *Replica) Log() *log.Log { return r.log }
 
 // IsDistant reports whether other members are in a region that is nearer to the store.
 func (r *Replica) IsDistant() bool { return r.log.Status().IsDistant }
+
+// HasLogQueue reports whether the entries of the log wait on the links that limit this member.
+func (r *Replica) HasLogQueue() bool { return r.log.Status().QueueDelay >= flow.CongestionDelay }
 
 // GetMirrorStatus returns the zero value unless the log is separate.
 func (r *Replica) GetMirrorStatus() mirror.Status { return r.recovery.Store().GetMirrorStatus() }

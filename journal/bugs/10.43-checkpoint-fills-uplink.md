@@ -1,14 +1,14 @@
 # 10.43 A checkpoint fills its author's uplink
 
-Status: open. An independent check (a model) found it.
+Status: fixed. An independent check (a model) found it.
 
-Four members on 50 Mbit/s wrote 1.8 MB/s of new values, which took 60% of each uplink. Several times during an upload, the author's uplink was full for 5-10 s, and it refused its own clients' writes.
-That was up to 11-24% of the cluster's large writes, with a p99 of 2.5 s, in three of three runs. No write was refused before the first checkpoint, and no lease was lost.
-Nine members on 80 Mbit/s refused none.
+**How it showed.** Four members on 30 Mbit/s wrote 1.8 MB/s of new values, which took 65% of each uplink. In the worst 5 s of a checkpoint, 17-25% of the writes failed or took over 1 s (`remaining/checkpoint-fills-uplink`).
 
-**Likely cause, not confirmed.** The [upload's controller](../checkpoint-uploads.md) finds the link's limit by exceeding it, and reacts only after eight chunks. The log's window reacts within one round trip, so the log yields first.
+**Cause.** Only the starts of the 2 MiB chunks were paced. Each PUT filled the uplink for 560 ms, and each GET that read it back filled the downlink as long. The upload's controller never saw the log's delay, so the log's window yielded first.
 
-**Workaround.** A `--checkpoint-upload-rate` of 1.5 MB/s, below the uplink's spare bandwidth, cut the refused writes from 633 to 58, in one run each.
+**Fix.** Uploads [yield to the log](../checkpoint-uploads.md#yielding-to-the-log). The body of a PUT is paced, and a read at a low rate takes several ranged GETs.
 
-**Test.** The expected failure `TestPacerLeavesNoStandingQueueOnBusyUplink` in `internal/replica/checkpoint` models 2.5 MB/s of spare bandwidth. The p95 of the queue delay is 229 ms, against the 25 ms that faster links meet.
-It shows only the suspected cause, and no refused write. A first version expected a delay of over 1 s, but the model's maximum is 819 ms.
+**Cost.** While the log measures a queue, a large upload takes about 120 s instead of 30 s, and one of 100 MB up to 6 minutes. Each upload starts slowly, for 1-2 s.
+
+**Tests.** `TestPacerLeavesNoStandingQueueOnBusyUplink` was an expected failure. Its model had no log and no bodies, so it could not show a fix. It now has both, with the same limit of 25 ms, on four links.
+Also `TestReadBesideCongestedLogTakesShortRangesAndEndsBeforeTimeout`, `TestUploadEndsWhileLogStaysCongested` and `TestEachByteOfBodyPassesPacer`.

@@ -79,7 +79,7 @@ func (t *connectionTracker) Do(request *http.Request) (*http.Response, error) {
 		}
 	})
 	defer timer.Stop()
-	return t.client.Do(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	return t.client.Do(paceBody(request.WithContext(httptrace.WithClientTrace(request.Context(), trace))))
 }
 
 // closeIdleConnections closes the connections that have been idle since before cutoff.

@@ -64,6 +64,8 @@ type Config struct {
 	IsStoreReachable func() bool
 	// IsDistant reports whether other members are in a region that is nearer to the store.
 	IsDistant func() bool
+	// HasLogQueue reports whether the entries of the log wait on the links that limit this member.
+	HasLogQueue func() bool
 	// IsRestoring reports whether a member appears to be replacing its database.
 	IsRestoring func(memberID uint64) bool
 	// GetDamagedPosition returns the highest applied position that a restore cannot read, or 0.
@@ -97,8 +99,8 @@ func NewCheckpointer(config Config) *Checkpointer {
 	return &Checkpointer{
 		config:     config,
 		limiter:    rateLimiter{scheduler: config.Scheduler},
-		uplink:     newLinkPacer(config.Scheduler, config.History.getTotalBytes),
-		downlink:   newLinkPacer(config.Scheduler, config.History.getTotalBytes),
+		uplink:     newLinkPacer(config.Scheduler, config.History.getTotalBytes, config.HasLogQueue),
+		downlink:   newLinkPacer(config.Scheduler, config.History.getTotalBytes, config.HasLogQueue),
 		localFiles: indexFiles(config.RestoredFiles),
 	}
 }

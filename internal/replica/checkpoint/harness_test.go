@@ -111,6 +111,7 @@ func (c *testCluster) startMember(ctx context.Context, member *testMember) {
 			return ids
 		},
 		IsStoreReachable: func() bool { return true }, IsDatabaseNew: member.isDatabaseNew, RestoredFiles: member.restoredFiles,
+		HasLogQueue: func() bool { return false },
 		IsDistant:   func() bool { return member.isDistant },
 		IsRestoring: func(memberID uint64) bool { return c.members[memberID-1].isRestoring },
 	})

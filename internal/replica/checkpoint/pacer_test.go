@@ -31,10 +31,10 @@ func (m linkModel) runUpload(t *testing.T, seed uint64) (duration time.Duration,
 	defer simulation.Close()
 	var idleTime time.Duration
 	require.NoError(t, simulation.Run(func(ctx context.Context) {
-		pacer := newLinkPacer(simulation.Process, func() int64 { return int64(m.logRate * min(simulation.Now(), m.loadTime).Seconds()) })
-		pacer.beginUpload(modelTargetRate)
+		pacer := newLinkPacer(simulation.Process, func() int64 { return int64(m.logRate * min(simulation.Now(), m.loadTime).Seconds()) }, func() bool { return false })
+		pacer.beginUpload(modelTargetRate, Policy{}.applyDefaults().computeMinUploadRate(modelChunkCount*DefaultChunkSize))
 		assert.NoError(t, scheduler.ForEach(ctx, simulation.Process, modelChunkCount, maxUploadConcurrency, func(ctx context.Context, _ int) error {
-			return pacer.runTransfer(ctx, DefaultChunkSize, func() error {
+			return pacer.runTransfer(ctx, DefaultChunkSize, func(ctx context.Context) error {
 				now, linkRate := simulation.Now(), m.idleRate
 				if now < m.loadTime {
 					linkRate = m.loadedRate

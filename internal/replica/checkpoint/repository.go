@@ -171,12 +171,12 @@ func (r *Repository) readChunk(ctx context.Context, file File, index int, consum
 	chunk, isFirstAttempt, mismatchCount := *buffer, true, 0
 	retryRead := r.store.DoRead
 	if consume == nil {
-		retryRead = r.store.Do // An upload has no fallback.
+		retryRead = extendPacedTimeout(ctx, r.store, length).Do // An upload has no fallback.
 	}
 	err := retryRead(retry.WithWindow(ctx, r.downloads, length), key, func(ctx context.Context) (err error) {
 		if isFirstAttempt {
 			isFirstAttempt = false
-			err = r.store.Store.GetRange(ctx, key, 0, chunk)
+			err = readPacedRanges(ctx, r.store.Store, key, chunk)
 		} else {
 			// A ranged read cannot tell a truncated object from a broken connection.
 			chunk, err = r.store.Store.Get(ctx, key)

@@ -86,7 +86,7 @@ func (p *progressRecord) saveChanges(ctx context.Context, repository *Repository
 // createObject stores body at key, and fails if key has other content.
 func (r *Repository) createObject(ctx context.Context, key string, body []byte) (isBodyReusable bool, err error) {
 	isOccupied, attemptCount := false, 0
-	err = r.store.DoUnlessTooLarge(retry.WithWindow(ctx, r.uploads, int64(len(body))), key, func(ctx context.Context) error {
+	err = extendPacedTimeout(ctx, r.store, int64(len(body))).DoUnlessTooLarge(retry.WithWindow(ctx, r.uploads, int64(len(body))), key, func(ctx context.Context) error {
 		attemptCount++
 		err := r.store.Store.Create(ctx, key, body)
 		if isOccupied = errors.Is(err, objectstore.ErrExists); isOccupied {

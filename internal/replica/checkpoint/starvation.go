@@ -16,6 +16,9 @@ const (
 	// toleratedFailureCount consecutive checkpoints may fail before the upload rate rises.
 	toleratedFailureCount = 1
 	maxRateDoublings      = 4
+	// Whatever the log's delay, an upload stores all but deferrableBytes within maxUploadTime, so that checkpoints keep up with any load.
+	maxUploadTime   = 4 * targetUploadTime
+	deferrableBytes = 64 << 20
 )
 
 // computeUploadRate returns the rate that stores missingBytes in targetUploadTime, within UploadRate.
@@ -28,6 +31,12 @@ func (p Policy) computeUploadRate(current catalog.Catalog, missingBytes int64) i
 	}
 	factor := int64(1) << min(max(failureCount, toleratedFailureCount)-toleratedFailureCount, maxRateDoublings)
 	return min(max(missingBytes/int64(targetUploadTime/time.Second), nominalUploadRate), p.UploadRate, math.MaxInt64/factor) * factor
+}
+
+// computeMinUploadRate returns the rate that an upload keeps beside a congested log. It also
+// lets a chunk be stored, read back and reported before another member takes over.
+func (p Policy) computeMinUploadRate(missingBytes int64) int64 {
+	return max((missingBytes-deferrableBytes)/int64(maxUploadTime/time.Second), 3*p.ChunkSize/int64(p.getStallTimeout()/time.Second), minBodyRate)
 }
 
 // measureLogAge returns the age of the oldest entry, up to the interval, so that restarts do not postpone the first checkpoint.

@@ -179,8 +179,8 @@ func (u *upload) setTargetRate(sizes map[string]int64) int64 {
 	}
 	rate := u.config.computeUploadRate(u.config.Log.GetCatalog(), missingBytes)
 	u.limiter.bytesPerSecond = float64(rate)
-	u.uplink.beginUpload(rate)
-	u.downlink.beginUpload(rate)
+	u.uplink.beginUpload(rate, u.config.computeMinUploadRate(missingBytes))
+	u.downlink.beginUpload(rate, u.config.computeMinUploadRate(missingBytes))
 	return rate
 }
 
@@ -269,7 +269,7 @@ func (u *upload) storeFile(ctx context.Context, path string, checkpointID uint64
 		if u.isChunkStored(file, index) {
 			return u.paceLocalRead(ctx, chunk)
 		}
-		if err := u.uplink.runTransfer(ctx, int64(len(chunk)), func() error { return u.writeChunk(ctx, file.formatChunkKey(index), chunk) }); err != nil {
+		if err := u.uplink.runTransfer(ctx, int64(len(chunk)), func(ctx context.Context) error { return u.writeChunk(ctx, file.formatChunkKey(index), chunk) }); err != nil {
 			return err
 		}
 		u.uploadedBytes.Add(int64(len(chunk)))
@@ -335,7 +335,7 @@ func (u *upload) isReusable(ctx context.Context, input vfs.File, file File) (boo
 
 func (u *upload) verifyChunk(ctx context.Context, file File, index int) error {
 	_, length := file.getChunkBounds(index)
-	return u.downlink.runTransfer(ctx, length, func() error { return u.config.Repository.readChunk(ctx, file, index, nil) })
+	return u.downlink.runTransfer(ctx, length, func(ctx context.Context) error { return u.config.Repository.readChunk(ctx, file, index, nil) })
 }
 
 func (u *upload) scrubFile(ctx context.Context, file File) error {

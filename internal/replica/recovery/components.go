@@ -108,7 +108,7 @@ func (m *Manager) newCheckpointer(log catalogLog) *checkpoint.Checkpointer {
 		ValidateFile:     func(path string) error { return mvcc.ValidateFile(m.directory.FS(), path) },
 		FindIndexOffset:  func(path string) (int64, error) { return mvcc.FindBlobIndexOffset(m.directory.FS(), path) },
 		IsStoreReachable: log.replica.IsStoreReachable, GetDamagedPosition: m.repairer.GetDamagedPosition,
-		IsDistant: log.replica.IsDistant,
+		IsDistant: log.replica.IsDistant, HasLogQueue: log.replica.HasLogQueue,
 		IsRestoring: func(memberID uint64) bool {
 			return slices.ContainsFunc(m.config.Registry.GetRecords(), func(record registry.Record) bool {
 				return record.ID == memberID && record.RestoringCheckpointID != 0

@@ -73,6 +73,7 @@ type Replica interface {
 	Propose(ctx context.Context, proposal command.Command) (state.Result, error)
 	IsStoreReachable() bool
 	IsDistant() bool
+	HasLogQueue() bool
 	MeasureCheckpointAge(id uint64) time.Duration
 }
 
