@@ -51,7 +51,7 @@ On processes, the share of writes that failed or took over 1 s in the worst 5 s 
 
 | Variant | Runs |
 |---|---|
-| Before | 17-25%, on release 0.4 |
+| Before | 20%, and 17-25% on release 0.4 |
 | Paced PUTs only | 17%. The read-back still filled the downlink, which the bug's first analysis had missed |
 | Also ranged GETs, with a minimum of 640 KiB/s | 0%, 6%, and 19% beside busy processors. That minimum and the peaks of the writes filled the uplink |
 | **A minimum of 256 KiB/s** | 0%, 0% and 0%, side by side. The checkpoint was verified within about 45 s of the load's end |

@@ -66,3 +66,15 @@ The kept version also guarantees events an eighth of the cost that passes `servi
 - **Renewals still wait on such a link.** A short buffer drops packets before the measured delay reaches its target, and a refusal takes a packet too.
   In case A the stock clients closed all 150 keep-alive channels, before and after. Their leases survive if they call `KeepAlive` again.
 - A link that drops everything looks like clients that have all died, and so does a path that only a minority of the client hosts share. The renewer then expires their leases at the TTL.
+
+## A backlog of events delays expiry
+
+One member sent 100 MB of old events to 200 clients over 40 Mbit/s. Each client also renewed a lease once a second, and a lease of 5 s was granted 3 s into the backlog and never renewed. One run each:
+
+| Link's buffer | Caught up, s | Lag mark until, s | Renewal p50 / p99 / maximum, s | The unrenewed lease |
+|---|---|---|---|---|
+| 20 ms | 22 | 26 | 0.02 / 9.3 / 12.9 | Still there after 97 s |
+| 400 ms | 23 | 29 | 0.4 / 9.8 / 16.5 | Still there after 97 s |
+
+The mark ends within 6 s of the backlog ([13.5](bugs/13.5-dead-hosts-delay-expiry.md)). It stays, because renewals do wait that long, and would otherwise lose their leases.
+Removing it first needs renewals that pass the events on their connection and link. Why the lease outlasted the mark by over a minute was not examined.
