@@ -8,7 +8,7 @@ Only the batches of the whole log need the tree, to bound each member's upload. 
 ## Decision
 
 A follower below the first level also has a *root*, a core member of its zone. It sends the root its batches and its requests for proofs, and gets openings, announcements and identity proofs from it.
-The log's batches descend the tree while the claims are in flight, which takes longer than three hops. If they are late, the follower reads the entry from the store, so a stalled ancestor delays it by about one GET.
+The log's batches descend the tree while the claims are in flight, which takes longer than three hops. If they are late, the follower reads the entry from the store, unless its ancestors report a queue.
 
 A root serves at most 16 such followers. A follower without one uses its parent as before: beside a core of 0.4, in a zone without a core member, or in a distant region.
 Nothing changes for safety. A core member has always taken submissions and requests for proofs from any peer, and an announcement counts only with its checksum.
@@ -28,9 +28,32 @@ Nothing changes for safety. A core member has always taken submissions and reque
 
 The busiest member sends 3,500-3,800 messages a second instead of 2,300-2,700, and receives 6,700-7,400 instead of 5,400-5,900. Its upload in bytes, the zone crossings, the PUTs and the GETs are the same or lower.
 
+With each member paused for three quarters of the time, one seed gave 293 / 595 instead of 478 / 1,792 for 35 members, and 294 / 614 instead of 659 / 2,352 for 100. Those figures include the change to [flow control](external-delay.md).
+
+## No gain on separate machines
+
+35 VMs carried the full rates of the growth target. Their hosts withheld processors, by amounts that changed between the runs. These runs include the change to flow control, so they do not show which of the two matters.
+They preceded the rule that reads and events yield a full link to the log.
+
+| One run each | Write p50 / p99 | Failed writes | Failed reads |
+|---|---|---|---|
+| Neither change | 213 / 2,359 | 10% | 3% |
+| Both; two runs | 287 / 3,604; 229 / 3,473 | 15%; 18% | 5%; 8% |
+| Both, and the bypass below | 303 / 4,129 | 15% | 7% |
+
+**They were worse.** The core's store stage took 87-100 ms instead of 62, and the store sent 81-103 MB/s instead of 45. Whole subtrees lagged 1-4 s behind one member that was short of processors, and kept it as their parent.
+They inherit that hop's queue delay, wait three times as long before they read from the store, and stay with a parent for eight times that. The simulated stalls had been too short to show it.
+
+**The bypass, which was not kept.** A follower with a root took the root's delay instead of its parent's, and so read late entries from the store at once.
+With 600 ms of backlog toward one simulated member, its descendants' write p50 fell from 620 to 97-114 ms. But no window then followed the links from the core to its followers, which needed a further rule,
+a distant region received 1.9 copies of the log in one test, and the VMs gained nothing.
+
+Not tried: leaving a parent whose hop stays 200 ms slower than the others, and four followers for each member whose link has room. Setting `maxDirectFollowerCount` to 0 turns the roots off for a comparison.
+
 ## What still stands in the way
 
 - A follower notices a stalled root or first-level parent only after a heartbeat and its timeout, about 200 ms. Those stalls make up most of the p99 above.
+- The members below a lasting slow hop wait for it. Nothing makes them change their parents until one is 64 positions behind.
 - Waiting 50 ms for late batches, instead of 10 ms and two round trips, gave a p99 of 230 against 213 with stalls, in one seed, and the same downloads.
 
 ## Trees that never widened

@@ -1,6 +1,6 @@
 # 10.45 A hundred members recover slowly from a stall, or not at all
 
-Status: open. An independent check (a model) found it.
+Status: one cause is fixed, and 100 members were not run again. An independent check (a model) found it.
 
 Member processes on 100 Mbit/s wrote 1.5 MB/s of log, and the store stalled for 5 s. They shared 32 cores with other work.
 
@@ -17,6 +17,24 @@ No answer was wrong, no lease was lost, and all hashes were equal. Twice the use
 In all three runs followers then changed parents 25-50 times a second, and members downloaded 20-85 MB/s from the store, against 2-18 MB/s before. Which of these keeps the overload going was not traced.
 
 **Not reproduced in simulation.** A hundred simulated logs with the same links and load were normal 7 s after the stall. With each process paused for three quarters of the time, in pauses of up to 150 ms, the median write latency was back at its earlier 1-1.4 s after 7 s.
-Followers changed parents at most 91 and 74 times a second, and not for long. That simulation has no member records, and no work there slows other work, so it shows only that the trees alone recover. No change was made without a way to measure it.
+Followers changed parents at most 91 and 74 times a second, and not for long. That simulation has no member records, and no work there slows other work, so it shows only that the trees alone recover.
 
-**Test.** `TestSurveysAfterAStallReadFewMemberRecords` is expected to fail: 12 members read 276 records after a stall. It shows one suspected cause, not the slow recovery.
+## Followers that joined the core
+
+45 member processes on four cores reproduce it, with 0.6 MB/s of log. During the stall the core grew from 7 to 30 members, whose messages to each other kept the processors busy.
+No core member could claim, so each follower saw vacancies, and joined before its own requests had failed. Nobody leaves the core while a position is overdue, which on busy processors is always.
+
+If most of the core is vacant, a follower now joins only after the store has answered a new GET of its own. A surplus member may leave whenever an entry has committed within a second.
+
+| One run each | Core in the stall | Failed writes, of about 4,000 | Last failed write after the stall |
+|---|---|---|---|
+| Before | 30 | 2,365 | Still 38% after 23 s |
+| With [roots](../roots.md) and [the backlog delay](../external-delay.md); two runs | 25; 31 | 1,952; 1,477 | Still 26% after 19 s; within 19 s |
+| Also this fix, and the bypass in [roots.md](../roots.md) | 7 | 537 | Within 7 s |
+
+About 500 writes fall into the stall itself. In the last run followers changed parents at most 10 times a second, and the store sent at most 9 MB/s. 79 of 90 keep-alive channels still closed, and no lease was lost.
+
+**Not changed: the survey.** The registry reads only eight records in a refresh, and a busy member rewrites its own every 5-20 s, so its cache would spare few GETs.
+Skipping the records from before the last sight of the tail would spare about half, by arithmetic.
+
+**Tests.** `TestStoreStallSendsNoFollowerIntoTheCore`. `TestSurveysAfterAStallReadFewMemberRecords` is expected to fail: 12 members read 276 records after a stall. It shows one suspected cause, not the slow recovery.
