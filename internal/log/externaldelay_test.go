@@ -43,12 +43,19 @@ func computeFailedPercent(latencies []time.Duration) (percent float64) {
 	return percent
 }
 
-func TestExternalDelayRefusesNoWrite(t *testing.T) {
+func TestExternalDelayShrinksNoWindow(t *testing.T) {
 	for _, memberCount := range []int{7, 21} {
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
 			t.Parallel()
-			r := runOverload(t, 1, overloadScenario{memberCount, 1000 * simlink.Mbps, 3e6}, delayAllMessages(150*time.Millisecond, 200*time.Millisecond), 3*time.Second)
+			r := runOverload(t, 1, overloadScenario{memberCount, 1000 * simlink.Mbps, 3e6}, delayAllMessages(100*time.Millisecond, 120*time.Millisecond), 3*time.Second)
 			require.Zero(t, computeFailedPercent(r.listTriggerLatencies()), r.formatSeconds())
+			sumWindows := func(secondIndex int) (byteCount int) {
+				for _, status := range r.seconds[secondIndex].statuses {
+					byteCount += status.WindowBytes
+				}
+				return byteCount
+			}
+			require.GreaterOrEqual(t, sumWindows(r.triggerEnd-2), sumWindows(r.triggerStart-2)*9/10, r.formatSeconds())
 		})
 	}
 }
@@ -89,7 +96,7 @@ func BenchmarkDeepBuffers(b *testing.B) {
 // BenchmarkExternalDelay reports means over seeds in simulated time. Run it with -benchtime 3x.
 func BenchmarkExternalDelay(b *testing.B) {
 	for _, scenario := range []overloadScenario{{7, 1000 * simlink.Mbps, 4.5e6}, {35, 1000 * simlink.Mbps, 4.5e6}} {
-		for _, delays := range [][2]time.Duration{{10, 60}, {20, 150}, {100, 100}, {150, 250}, {400, 500}} {
+		for _, delays := range [][2]time.Duration{{10, 60}, {20, 150}, {100, 100}, {120, 160}, {150, 250}, {400, 500}} {
 			trigger := delayAllMessages(delays[0]*time.Millisecond, delays[1]*time.Millisecond)
 			b.Run(fmt.Sprint(scenario, "/", trigger.name), func(b *testing.B) {
 				reportMeans(b, func(seed uint64) map[string]float64 {

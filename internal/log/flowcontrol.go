@@ -100,8 +100,8 @@ func (f *flowControl) update(storeDelay time.Duration) {
 	if u := &f.tree.upstream; u.parent != nil {
 		uplink, _ := u.getUplink()
 		sharedBacklog = uplink.flow.getBacklogReport(f.now).memberDelay
-		// The link from the parent carries the whole log, of which the windows below it are a small part.
-		backlogs.memberDelay = max(uplink.flow.GetBacklogDelay(f.now), queues.memberDelay-flow.MaxExternalDelay)
+		// The link from the parent carries the whole log, of which the windows below it are a small part. So only a long delay on that path counts.
+		backlogs.memberDelay = max(uplink.flow.GetBacklogDelay(f.now), max(sharedDelay, queues.memberDelay)-flow.MaxExternalDelay)
 		queues.memberDelay = max(queues.memberDelay, uplink.flow.GetQueueDelay(f.now), sharedBacklog)
 	} else {
 		f.sendReports(f.group.members[1:], queues, backlogs)

@@ -145,8 +145,8 @@ func TestCopiesEndOnlyOnSlowLink(t *testing.T) {
 func TestBacklogDelayOmitsDelayOfPing(t *testing.T) {
 	for _, row := range []struct{ pingDelay, markDelay, expected time.Duration }{
 		{0, 200 * millisecond, 200 * millisecond},
-		{150 * millisecond, 200 * millisecond, 50 * millisecond},
-		{200 * millisecond, 200 * millisecond, 0},
+		{100 * millisecond, 150 * millisecond, 50 * millisecond},
+		{100 * millisecond, 100 * millisecond, 0},
 		{MaxExternalDelay + TargetDelay, MaxExternalDelay + TargetDelay, TargetDelay},
 	} {
 		link, idleAnswerTime := newMeasuredLink(t), time.Second+80*millisecond

@@ -20,8 +20,8 @@ const (
 	// MaxDelay is the queue delay from which a link takes no further bulk data.
 	MaxDelay = time.Second
 	// MaxExternalDelay is the most of a queue delay that is attributed to other traffic or to busy processors.
-	// It bounds the queue that the log itself can build in a deep buffer of the network.
-	MaxExternalDelay = 4 * TargetDelay
+	// Beyond it the windows shed writes, so that overloaded processors still renew leases in time.
+	MaxExternalDelay = TargetDelay * 3 / 2
 
 	// After a queue delay of pairingDelay, a ping accompanies each mark for MemoryPeriod.
 	pairingDelay = CongestionDelay / 2
