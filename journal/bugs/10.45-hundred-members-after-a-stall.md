@@ -30,9 +30,10 @@ If most of the core is vacant, a follower now joins only after the store has ans
 |---|---|---|---|
 | Before | 30 | 2,365 | Still 38% after 23 s |
 | With [roots](../roots.md) and [the backlog delay](../external-delay.md); two runs | 25; 31 | 1,952; 1,477 | Still 26% after 19 s; within 19 s |
-| Also this fix, and the bypass in [roots.md](../roots.md) | 7 | 537 | Within 7 s |
+| Also this fix | 7 | 819 | Within 11 s |
+| Also the bypass in [roots.md](../roots.md), which was not kept | 7 | 537 | Within 7 s |
 
-About 500 writes fall into the stall itself. In the last run followers changed parents at most 10 times a second, and the store sent at most 9 MB/s. 79 of 90 keep-alive channels still closed, and no lease was lost.
+About 500 writes fall into the stall itself. With this fix followers changed parents at most 16 times a second, and the store sent at most 14 MB/s. 89 of 90 keep-alive channels still closed, and no lease was lost.
 
 **Not changed: the survey.** The registry reads only eight records in a refresh, and a busy member rewrites its own every 5-20 s, so its cache would spare few GETs.
 Skipping the records from before the last sight of the tail would spare about half, by arithmetic.
