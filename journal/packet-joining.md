@@ -54,7 +54,7 @@ Leaving input in the socket would save further acknowledgements, and [has failed
 |---|---|
 | The rate of packets | It would add the delay on a network that has room. Not built |
 | The kernel's round trip, or the age of unacknowledged output | Both include the client's delayed acknowledgements, and so cannot show a queue of 5 ms. Not built |
-| **A ping on 48 connections in each sweep, in a packet that is sent anyway** | The median host's round trip above its minimum. Loopback is exempt |
+| **A ping on 48 connections in each sweep, in a packet that is sent anyway** | The median host's round trip above the connection's own minimum ([27.1](bugs/27.1-distance-behind-proxy-counts-as-queue.md)). Loopback is exempt |
 
 The delay is proportional to the queue, so a queue that joining cannot remove costs a bounded multiple. A client or member without CPU time looks like a queue too, and fewer packets also help there.
 With a factor of 8 the queue settled at 9 ms and the delay at 48 ms, and writes had 85 / 116. With 16 they had 82 / 116.

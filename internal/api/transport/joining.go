@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -62,6 +63,12 @@ type queueProbe struct {
 	sentAt time.Time
 	// roundTrip is that of an answer that takeQueueDelay has yet to use, or 0.
 	roundTrip time.Duration
+	// pathRoundTrip is the shortest of the first SETTINGS frame and the pings, or 0. The kernel's minimum would end at a TCP proxy.
+	pathRoundTrip time.Duration
+}
+
+func (p *queueProbe) observeRoundTrip(roundTrip time.Duration) {
+	p.pathRoundTrip = min(cmp.Or(p.pathRoundTrip, roundTrip), roundTrip)
 }
 
 // writeRequestedProbe adds the ping to other output, so that it needs no packet.
@@ -75,6 +82,7 @@ func (c *connection) writeRequestedProbe() {
 func (p *queueProbe) recordAnswer() {
 	if !p.sentAt.IsZero() {
 		p.roundTrip, p.sentAt = time.Since(p.sentAt), time.Time{}
+		p.observeRoundTrip(p.roundTrip)
 	}
 }
 
@@ -104,7 +112,7 @@ func (c *connection) takeQueueDelay(now time.Time) (delay time.Duration, isMeasu
 	if !p.sentAt.IsZero() {
 		p.roundTrip = now.Sub(p.sentAt)
 	}
-	return max(p.roundTrip-c.getSendState().minRoundTrip, 0), true
+	return max(p.roundTrip-p.pathRoundTrip, 0), true
 }
 
 // joinController sets the join delay. Except for messageCount, it belongs to the goroutine of the sweeps.

@@ -81,6 +81,23 @@ func TestProbeTravelsWithAResponseAndIsTimed(t *testing.T) {
 	require.Less(t, delay, testTimeout)
 }
 
+func TestDistanceBehindATCPProxyIsNoQueue(t *testing.T) {
+	f := startFixture(t)
+	c := f.dialRaw()
+	var conn *connection
+	f.server.visitConnections(func(visited *connection) { conn = visited })
+	conn.mutex.Lock()
+	conn.shedding.openedAt = conn.shedding.openedAt.Add(-time.Hour)
+	conn.mutex.Unlock()
+	c.check(c.WriteSettingsAck())
+	conn.requestProbe()
+	c.check(c.startCall(1, asyncPath, ""))
+	c.expect("HEADERS", "DATA 5", "status 0", "PING")
+	delay, isMeasured := conn.takeQueueDelay(time.Now().Add(time.Hour - testTimeout))
+	require.True(t, isMeasured)
+	require.Zero(t, delay)
+}
+
 func TestJoinedEntryWaitsForTheJoinDelay(t *testing.T) {
 	q, c := &flushQueue{hasTimer: true}, new(connection)
 	q.joinDelay.Store(int64(time.Minute))

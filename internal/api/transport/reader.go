@@ -249,6 +249,7 @@ func (c *connection) findStream(id uint32) (*Call, error) {
 func (c *connection) handleSettings(frame *http2.SettingsFrame) error {
 	if frame.IsAck() {
 		c.client.RecordHandshake()
+		c.probe.observeRoundTrip(time.Since(c.shedding.openedAt))
 		return nil
 	}
 	window := c.initialSendWindow
