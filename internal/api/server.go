@@ -168,7 +168,7 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		Codec: codec{}, EstimateDecodedBytes: estimateDecodedBytes,
 		MaxMessageBytes: maxMessageBytes, MaxStreams: l.config.getMaxStreams(), IsStalled: s.waiting.stall.isStalled, HandshakeTimeout: httpHeaderTimeout,
 		MinPingInterval: l.config.KeepaliveMinTime, KeepaliveInterval: l.config.KeepaliveInterval, KeepaliveTimeout: l.config.KeepaliveTimeout,
-		HTTPHandler: http.HandlerFunc(l.serveHTTP2), PriorityByPath: priorityByPath, UploadGate: uploadGate{s}, UploadPaths: uploadPaths,
+		HTTPHandler: http.HandlerFunc(l.serveHTTP2), PriorityByPath: priorityByPath, UploadGate: uploadGate{s}, UploadFilters: uploadFilters,
 	})
 	s.updateMessageLimit()
 	s.startRenewalQueue()

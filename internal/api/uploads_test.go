@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 // fullLinksBackend also reports that the links limit the log.
@@ -61,5 +64,39 @@ func TestRefusedWritesDoNotCrossCongestedLinks(t *testing.T) {
 		}
 		puts.Wait()
 		return writtenBytes.Load() < putCount*valueBytes/4
+	})
+}
+
+func TestOnlyTransactionsThatShowAWriteAreUploads(t *testing.T) {
+	read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: make([]byte, 30), Serializable: true}}}
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 10_000)}}}
+	deletion := &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: make([]byte, 10_000)}}}
+	reads := slices.Repeat([]*pb.RequestOp{read}, 100)
+	nest := func(operations ...*pb.RequestOp) []*pb.RequestOp {
+		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: operations}}}}
+	}
+	for name, test := range map[string]struct {
+		txn      *pb.TxnRequest
+		expected bool
+	}{
+		"reads":                 {&pb.TxnRequest{Success: reads}, false},
+		"nested reads":          {&pb.TxnRequest{Success: nest(reads...)}, false},
+		"a long comparison":     {&pb.TxnRequest{Compare: []*pb.Compare{{Key: make([]byte, 10_000)}}, Success: reads}, false},
+		"a compare-and-swap":    {&pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("key")}}, Success: []*pb.RequestOp{put}}, true},
+		"a deletion on failure": {&pb.TxnRequest{Success: reads[:2], Failure: []*pb.RequestOp{deletion}}, true},
+		"a nested put":          {&pb.TxnRequest{Success: nest(read, put)}, true},
+	} {
+		head := testassert.RequireOK(proto.Marshal(test.txn))(t)[:2000]
+		assert.Equal(t, test.expected, uploadFilters[pb.KV_Txn_FullMethodName](head), name)
+	}
+}
+
+func FuzzContainsTxnWrite(f *testing.F) {
+	f.Add([]byte("\x12\x04\x22\x02\x1a\x00"))
+	f.Add([]byte("\x12\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x12\x00"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if containsTxnWrite(data[:len(data)/2]) {
+			require.True(t, containsTxnWrite(data), "a longer head hides the write")
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -105,12 +106,19 @@ func (u *Uploads) ObserveWrite(byteCount int64) (isLogFull bool) {
 	return true
 }
 
+// uploadFlowKey gives the uploads of a connection a queue for each factor of four in size, so that a small one passes a backlog of large ones.
+type uploadFlowKey struct {
+	connection any
+	sizeClass  int
+}
+
 // Admit calls resume once, as Controller.Enqueue does. Without an error, one call of release must follow.
 func (u *Uploads) Admit(ctx context.Context, caller Caller, byteCount int64, resume func(release func(isUsed bool), err error)) {
 	g := &u.backlogged
 	if u.IsLimited() {
 		g = &u.overloaded
 	}
+	caller.Connection = uploadFlowKey{caller.Connection, bits.Len64(uint64(byteCount)) / 2}
 	// With several installments, uploads could fill the window while none of them is complete.
 	cost, now := min(byteCount, maxInstallment), time.Now()
 	finish := func(err error) {

@@ -98,3 +98,14 @@ func TestUploadWaitsLongerForItsOwnBacklogThanForCongestedLinks(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallUploadPassesTheLargeOnesOfItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newUploadFixture(t)
+		f.offerUploads(t, 100)
+		isAdmitted := false
+		f.Admit(t.Context(), Caller{}, testUploadBytes/5, func(_ func(bool), err error) { isAdmitted = err == nil })
+		f.releaseAll(false)
+		require.True(t, isAdmitted)
+	})
+}

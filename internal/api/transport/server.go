@@ -42,9 +42,9 @@ type Config struct {
 	RequestRefusal, StreamRefusal error
 	// PriorityByPath holds the gRPC and HTTP paths whose calls may use the reserve of that budget.
 	PriorityByPath map[string]budget.Priority
-	// UploadGate, unless nil, admits the large requests of UploadPaths, which have an AsyncHandler.
-	UploadGate  UploadGate
-	UploadPaths []string
+	// UploadGate, unless nil, admits the large requests that UploadFilters selects. Its keys are paths with an AsyncHandler.
+	UploadGate    UploadGate
+	UploadFilters map[string]UploadFilter
 	// MetadataKeys are the keys for GetMetadata. The server drops all others.
 	MetadataKeys []string
 	// MaxMessageBytes limits a request, both before and after decompression.
@@ -81,7 +81,7 @@ type method struct {
 	unary    grpc.MethodHandler
 	stream   grpc.StreamHandler
 	priority budget.Priority
-	isUpload bool
+	isUpload UploadFilter
 }
 
 // Server serves gRPC on TCP and TLS connections.
@@ -152,7 +152,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 // RegisterAsync sets or replaces the handler of a unary method, such as
 // "/package.Service/Method". It must precede Start.
 func (s *Server) RegisterAsync(path string, handler AsyncHandler) {
-	s.methods[path] = &method{async: handler, priority: s.config.PriorityByPath[path], isUpload: slices.Contains(s.config.UploadPaths, path)}
+	s.methods[path] = &method{async: handler, priority: s.config.PriorityByPath[path], isUpload: s.config.UploadFilters[path]}
 }
 
 // Start serves the connections of listener until Accept fails. They must suit

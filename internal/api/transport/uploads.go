@@ -18,13 +18,16 @@ const (
 	maxUploadSweepCount = 4
 )
 
-// UploadGate decides when a client may send a large request of the paths in Config.UploadPaths.
+// UploadGate decides when a client may send a large request that Config.UploadFilters selects.
 type UploadGate interface {
 	// IsLimited reports whether all connections need the narrow window.
 	IsLimited() bool
 	// Admit calls resume once, possibly before it returns. Without an error, one call of release follows. None of the three may block.
 	Admit(call *Call, byteCount int, resume func(release ReleaseFunc, err error))
 }
+
+// UploadFilter reports whether a request needs the UploadGate. head is the start of its message, as far as narrowWindowBytes allows, or nil if that is compressed.
+type UploadFilter func(head []byte) bool
 
 // ReleaseFunc ends the hold of an upload. isUsed is false if its call was refused, canceled or too slow.
 type ReleaseFunc = func(isUsed bool)
@@ -49,6 +52,9 @@ type uploadState struct {
 	backlogSweeps, remainingSweeps      int
 	// mayHaveHolds is set if a call may have an uploadHold.
 	mayHaveHolds bool
+	// isStalled lasts from the end of a hold during which the client sent nothing until the sweep after its next input.
+	isStalled    bool
+	silentSweeps int
 }
 
 // uploadHold is an admitted upload's share of the UploadGate.
@@ -88,12 +94,20 @@ func (c *connection) requestRemainder(call *Call, length int) (needsAdmission bo
 	if length < c.getAllowedBytes(call) || call.uploadPhase == uploadWaiting {
 		return false
 	}
-	if call.uploadPhase == uploadUnseen && call.method.isUpload && c.uploads.withheldBytes > 0 && length > prefixBytes {
+	if call.uploadPhase == uploadUnseen && c.uploads.withheldBytes > 0 && length > prefixBytes && call.isUpload() {
 		call.uploadPhase = uploadWaiting
 		return true
 	}
 	c.extendReceiveWindow(call, length)
 	return false
+}
+
+func (c *Call) isUpload() bool {
+	var head []byte
+	if isCompressed := c.input[0] != 0; !isCompressed {
+		head = c.input[prefixBytes:min(len(c.input), narrowWindowBytes)]
+	}
+	return c.method.isUpload != nil && c.method.isUpload(head)
 }
 
 // admitUpload releases mutex while it calls the UploadGate.
@@ -110,6 +124,10 @@ func (c *connection) admitUpload(call *Call) {
 		case isWaiting && err == nil:
 			call.uploadHold.Store(&uploadHold{release: release})
 			c.uploads.mayHaveHolds = true
+			// The uploads of a paused client would otherwise hold the gate one after the other.
+			if c.uploads.isStalled && !c.pings.hasInput {
+				call.endUploadHold(false)
+			}
 			c.extendReceiveWindow(call, length)
 			c.hasUrgentOutput = c.hasUrgentOutput || c.output != nil
 		case isWaiting:
@@ -158,8 +176,11 @@ func (c *connection) narrowInitialWindow() {
 	}
 }
 
-// ageUploadHolds runs in each sweep.
+// ageUploadHolds runs in each sweep, before checkKeepalive clears hasInput.
 func (c *connection) ageUploadHolds() {
+	if c.uploads.silentSweeps++; c.pings.hasInput {
+		c.uploads.isStalled, c.uploads.silentSweeps = false, 0
+	}
 	if !c.uploads.mayHaveHolds {
 		return
 	}
@@ -169,6 +190,7 @@ func (c *connection) ageUploadHolds() {
 			c.uploads.mayHaveHolds = true
 			if hold.sweepCount++; hold.sweepCount > maxUploadSweepCount {
 				call.endUploadHold(false)
+				c.uploads.isStalled = c.uploads.isStalled || call.isIncomplete && c.uploads.silentSweeps >= maxUploadSweepCount
 			}
 		}
 	}

@@ -44,7 +44,10 @@ func (g *manualGate) admitNext() <-chan bool {
 
 func startGatedFixture(t *testing.T) (*fixture, *manualGate) {
 	gate := &manualGate{uploads: make(chan upload, 1000)}
-	return startFixture(t, func(config *Config) { config.UploadGate, config.UploadPaths = gate, []string{asyncPath, heldPath} }), gate
+	selectAll := func([]byte) bool { return true }
+	return startFixture(t, func(config *Config) {
+		config.UploadGate, config.UploadFilters = gate, map[string]UploadFilter{asyncPath: selectAll, heldPath: selectAll}
+	}), gate
 }
 
 // expectInitialWindow skips the updates of windows.
@@ -130,6 +133,20 @@ func TestUnfinishedUploadIsReleasedAsUnused(t *testing.T) {
 	c.expectNoFrame()
 	require.False(t, <-gate.admitNext(), "the client has canceled the call")
 	c.expectNoFrame()
+}
+
+func TestSilentConnectionHoldsTheGateOnce(t *testing.T) {
+	_, gate, c := dialNarrowed(t)
+	c.startUpload(1, asyncPath)
+	c.startUpload(3, asyncPath)
+	c.expectNoFrame()
+	require.False(t, <-gate.admitNext())
+	require.Len(t, gate.admitNext(), 1, "the second hold has ended at once")
+	c.readWindowIncrement(1)
+	c.readWindowIncrement(3)
+
+	c.startUpload(5, asyncPath)
+	require.Empty(t, gate.admitNext(), "input has ended the silence")
 }
 
 func TestUploadThatWasUnderWayIsNotRefusedAfterItsHandlerStarts(t *testing.T) {
