@@ -60,12 +60,14 @@ Forty Go clients ran beside them, and their writes resumed about 1 s later than 
 
 ## Connections
 
-While another member's record shows that it is starting, a member accepts 1.05 times its usual number of gRPC connections, and doubles that limit every 6 s.
+**This limit was undone, because it lost leases ([30.1](bugs/30.1-connection-limit-loses-leases.md)). The figures above include it.** It is commit 49bcbfe1.
+
+While another member's record showed that it was starting, a member accepted 1.05 times its usual number of gRPC connections, and doubled that limit every 6 s.
 Four of seven members thus take all clients within 5 s, and one alone within 17 s. The usual number is in the member's record, and passes to its next process. A member with a new name takes the others' mean.
 
 | Option | Result |
 |---|---|
-| **A limit from the previous number** | Chosen. In the small case at 0.06x it alone gave 134, 108 and 1 connections instead of 241 on the first member, and 69 refused writes instead of 336. It did not lower the p99 |
+| **A limit from the previous number** | Built and undone. In the small case at 0.06x it alone gave 134, 108 and 1 connections instead of 241 on the first member, and 69 refused writes instead of 336. It did not lower the p99 |
 | All members begin to serve together | Not built. The first answer would wait for the slowest member, 31 s instead of 12 |
 | Refuse connections while the member is busy | Not built. All clients connect within 200 ms, before any delay shows |
 | A fixed rate of new connections | Not built. A stock client connects to every member, so the right rate differs sevenfold between fleets |

@@ -2,19 +2,6 @@ package api
 
 import "time"
 
-// CountGRPCConnections returns 0 while no Server runs.
-func (l *Listener) CountGRPCConnections() int {
-	if s := l.getServer(); s != nil {
-		return s.grpc.CountConnections()
-	}
-	return 0
-}
-
-// LimitGRPCConnections refuses new gRPC connections beyond a total of maxCount. Those that close make room only at the next call.
-func (l *Listener) LimitGRPCConnections(maxCount int) {
-	l.clients.SetGRPCQuota(maxCount - l.CountGRPCConnections())
-}
-
 // CountSheddableConnections counts the gRPC connections that ShedConnections can select.
 func (l *Listener) CountSheddableConnections() int {
 	if s := l.getServer(); s != nil {

@@ -150,7 +150,6 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	}
 	defer m.startLagMonitor(replicaCtx, g)()
 	defer m.startShedding(servingCtx)()
-	defer m.startConnectionRamp(servingCtx)()
 	for g.lag.waitForMustLeave(servingCtx, false) {
 		server, err := m.listener.Serve(api.Generation{
 			Backend: g, Hub: g.hub, ClusterID: m.identity.ClusterID, MemberID: m.id, Zone: m.config.Zone, SendToPeers: m.peers.sendToAll,

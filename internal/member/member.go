@@ -63,8 +63,6 @@ type member struct {
 	restoreCount       atomic.Uint64
 	hasUnsafeLifecycle atomic.Bool
 	requestRates       requestRates
-	// usualConnectionCount is nil until the member has served.
-	usualConnectionCount atomic.Pointer[float64]
 	// finalStatistics are those at the end of the previous generation, if any.
 	finalStatistics atomic.Pointer[map[string]float64]
 }

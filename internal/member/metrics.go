@@ -95,7 +95,6 @@ func (m *member) getStatistics() map[string]float64 {
 		maps.Copy(values, *final)
 	}
 	m.visitStatistics(func(name, _ string, value float64) { values[name] = value })
-	values[usualConnectionsStatistic] = m.getUsualConnectionCount()
 	requests := m.store.CountRequests()
 	logPutCount, logGetCount, logCost := m.countLogRequests()
 	rates := m.requestRates.addSample(time.Now(), billedCounts{requests.PutCount, requests.GetCount, m.peers.getStats().CrossZoneByteCount, logPutCount, logGetCount, logCost})

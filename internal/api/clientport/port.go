@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -47,8 +46,6 @@ type Router struct {
 	routed    sync.Map
 	httpQueue *queue
 	grpcQueue atomic.Pointer[queue]
-	// grpcQuota is the number of further gRPC connections that may be routed. A refusal may take it below 0.
-	grpcQuota atomic.Int64
 	ctx       context.Context
 	cancel    context.CancelFunc
 	tasks     sync.WaitGroup
@@ -57,13 +54,8 @@ type Router struct {
 // NewRouter returns a Router without ports. clients limits its connections, and path follows each until TakeClient.
 func NewRouter(logger *slog.Logger, clients *budget.Clients, path *renewalpath.Monitor) *Router {
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &Router{logger: logger, clients: clients, path: path, httpQueue: newQueue(), ctx: ctx, cancel: cancel}
-	r.SetGRPCQuota(math.MaxInt)
-	return r
+	return &Router{logger: logger, clients: clients, path: path, httpQueue: newQueue(), ctx: ctx, cancel: cancel}
 }
-
-// SetGRPCQuota lets count further gRPC connections through. The rest are closed, as without a gRPC listener.
-func (r *Router) SetGRPCQuota(count int) { r.grpcQuota.Store(int64(count)) }
 
 // TakeClient returns, once, the budget of a connection from one of the
 // Router's listeners. The caller closes it with the connection.
@@ -119,7 +111,7 @@ func (r *Router) startAccepting(listener net.Listener, certificates *Certificate
 	var config *tls.Config
 	if certificates != nil {
 		// Without a gRPC listener, health checks need HTTP/1.1.
-		config = certificates.newListenerConfig(func() bool { return r.grpcQueue.Load().isOpen() }, func() bool { return r.grpcQuota.Load() > 0 })
+		config = certificates.newListenerConfig(func() bool { return r.grpcQueue.Load().isOpen() })
 	}
 	certified := &certifiedClients{certificates: certificates}
 	if certificates != nil && certificates.options.TrustedCAFile != "" {
@@ -189,7 +181,7 @@ func (r *Router) routeConnection(raw netpoll.Conn, client *budget.Client, config
 	}
 	target, admit := r.httpQueue, client.AdmitHTTP
 	if isGRPC {
-		target, admit = r.grpcQueue.Load(), func() bool { return r.grpcQuota.Add(-1) >= 0 && client.AdmitGRPC(r.ctx) }
+		target, admit = r.grpcQueue.Load(), func() bool { return client.AdmitGRPC(r.ctx) }
 	}
 	if !target.isOpen() || !admit() {
 		return false

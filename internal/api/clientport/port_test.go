@@ -216,30 +216,3 @@ func TestOnlyGRPCClientsWaitForATrialAtTheLimit(t *testing.T) {
 		require.EqualValues(t, expectedTrialCount, clients.GetStatistics().TrialCount)
 	}
 }
-
-func TestGRPCQuotaRefusesBeforeTheKeyExchangeAndSparesHTTP(t *testing.T) {
-	authority := testcert.NewAuthority(t)
-	server := authority.Issue(t, "server")
-	certificates, err := LoadCertificates(TLSOptions{CertificateFile: server.CertificateFile, KeyFile: server.KeyFile}, discardLogger)
-	require.NoError(t, err)
-	router, address := startRouter(t, certificates)
-	grpcListener := router.NewGRPCListener()
-	connect := func(protocol, start string, listener net.Listener) error {
-		config := authority.NewClientConfig(nil)
-		config.NextProtos = []string{protocol}
-		conn, err := tls.Dial("tcp", address, config)
-		if err != nil || listener == nil {
-			return err
-		}
-		defer conn.Close()
-		_, err = io.WriteString(conn, start)
-		acceptConnection(t, listener)
-		return err
-	}
-	router.SetGRPCQuota(1)
-	require.NoError(t, connect(protocolHTTP2, preface, grpcListener))
-	require.Error(t, connect(protocolHTTP2, preface, nil))
-	require.NoError(t, connect(protocolHTTP1, "GET", router.HTTPListener()))
-	router.SetGRPCQuota(1)
-	require.NoError(t, connect(protocolHTTP2, preface, grpcListener))
-}

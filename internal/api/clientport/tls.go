@@ -74,13 +74,13 @@ func (c *Certificates) GetExpiries() (server, trustedCA time.Time) {
 }
 
 // admitHandshake waits for a trial before the key exchange. gRPC clients do not offer HTTP/1.1.
-func admitHandshake(hello *tls.ClientHelloInfo, hasGRPCQuota bool) error {
+func admitHandshake(hello *tls.ClientHelloInfo) error {
 	client := budget.GetClient(hello.Context())
 	if slices.Contains(hello.SupportedProtos, protocolHTTP1) || !slices.Contains(hello.SupportedProtos, protocolHTTP2) {
 		client.SkipTrial()
 		return nil
 	}
-	if !hasGRPCQuota || !client.AdmitGRPC(hello.Context()) {
+	if !client.AdmitGRPC(hello.Context()) {
 		return errNoSlot
 	}
 	return hello.Conn.SetDeadline(time.Now().Add(classifyTimeout))
@@ -88,14 +88,14 @@ func admitHandshake(hello *tls.ClientHelloInfo, hasGRPCQuota bool) error {
 
 // newListenerConfig prefers HTTP/2 while servesHTTP2 reports true, because a proxy that
 // offers both protocols sends gRPC over the one that it gets.
-func (c *Certificates) newListenerConfig(servesHTTP2, hasGRPCQuota func() bool) *tls.Config {
+func (c *Certificates) newListenerConfig(servesHTTP2 func() bool) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
 		defer func() {
 			if err != nil {
 				budget.GetClient(hello.Context()).Span.Refuse()
 			}
 		}()
-		if err := admitHandshake(hello, hasGRPCQuota()); err != nil {
+		if err := admitHandshake(hello); err != nil {
 			return nil, err
 		}
 		if wait := c.options.WaitForHandshake; wait != nil {

@@ -20,13 +20,6 @@ func (c *Call) ExemptFromShedding() {
 	c.conn.shedding.isExempt = true
 }
 
-// CountConnections counts all open connections.
-func (s *Server) CountConnections() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.connections)
-}
-
 // CountSheddableConnections counts the connections that take new calls and are not exempt.
 func (s *Server) CountSheddableConnections() (count int) {
 	s.visitConnections(func(c *connection) {

@@ -38,7 +38,6 @@ func (r *Registry) adoptPreviousRecord(ctx context.Context) error {
 	r.lastRecord.StartedAt = r.config.Clock.EstimateTime()
 	if previous.belongsTo(r.config.ClusterID) {
 		r.lastRecord.CommittedPosition, r.tailSeenAt = previous.CommittedPosition, cmp.Or(r.tailSeenAt, previous.TailSeenAt)
-		r.previousStatistics = previous.Statistics
 		// No member could refute a date in the future.
 		if previous.HasValidChecksum() && previous.WrittenAt.Sub(r.lastRecord.StartedAt) <= maxDateError {
 			if r.lastRecord.Replaced = previous.Replaced; previous.AppliedPosition > previous.Replaced.Position {
@@ -47,13 +46,6 @@ func (r *Registry) adoptPreviousRecord(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// GetPreviousStatistic returns a figure of the record that this process has replaced, or 0.
-func (r *Registry) GetPreviousStatistic(name string) float64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.previousStatistics[name]
 }
 
 func (r *Registry) runHeartbeats(ctx context.Context) error {

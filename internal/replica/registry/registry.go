@@ -79,8 +79,6 @@ type Registry struct {
 	misdatedWriteSeenAt map[uint64]time.Duration
 	// earlierReleaseSeenAt is the result of observeEarlierReleases, by member ID.
 	earlierReleaseSeenAt map[uint64]time.Duration
-	// previousStatistics are those of the record that this process has replaced.
-	previousStatistics map[string]float64
 	// lastRecord is changed only by the heartbeat task, which reads it without mutex.
 	lastRecord Record
 
