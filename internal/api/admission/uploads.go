@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,12 +28,16 @@ const (
 // backlog at the clients, and replaces no gate of the Controller (journal/upload-admission.md).
 type Uploads struct {
 	controller *Controller
-	// overloaded has the waits of LogSpace, and applies while IsLimited. At other times only a connection with a
-	// backlog of its own asks, and backlogged gives it the waits of a heavy caller.
-	overloaded, backlogged uploadGate
+	// overloaded has the waits of LogSpace, and applies while IsLimited.
+	overloaded uploadGate
 	// limitedUntil is a time.Duration since the Controller's creation.
 	limitedUntil atomic.Int64
 	hasWaiters   chan struct{}
+
+	mutex sync.Mutex
+	// At other times only a connection with a backlog of its own asks. backlogged has a gate for each,
+	// with the waits of a heavy caller, because its window follows that client's link. It is nil once Run has ended.
+	backlogged map[any]*uploadGate
 }
 
 type uploadGate struct {
@@ -79,10 +84,9 @@ func (w *uploadWindow) refill(now time.Time) {
 
 // NewUploads returns the Uploads in front of c. The caller must call Run.
 func NewUploads(c *Controller) *Uploads {
-	u := &Uploads{controller: c, hasWaiters: make(chan struct{}, 1)}
+	u := &Uploads{controller: c, hasWaiters: make(chan struct{}, 1), backlogged: map[any]*uploadGate{}}
 	u.overloaded.initialize(LogSpace, c.regulator.config)
 	u.overloaded.limit = &u.overloaded
-	u.backlogged.resource, u.backlogged.limit = HeavyWrites, &u.backlogged
 	return u
 }
 
@@ -114,10 +118,8 @@ type uploadFlowKey struct {
 
 // Admit calls resume once, as Controller.Enqueue does. Without an error, one call of release must follow.
 func (u *Uploads) Admit(ctx context.Context, caller Caller, byteCount int64, resume func(release func(isUsed bool), err error)) {
-	g := &u.backlogged
-	if u.IsLimited() {
-		g = &u.overloaded
-	}
+	u.mutex.Lock() // dispatch must not delete the gate before it holds the upload.
+	g := u.selectGate(caller.Connection)
 	caller.Connection = uploadFlowKey{caller.Connection, bits.Len64(uint64(byteCount)) / 2}
 	// With several installments, uploads could fill the window while none of them is complete.
 	cost, now := min(byteCount, maxInstallment), time.Now()
@@ -131,13 +133,27 @@ func (u *Uploads) Admit(ctx context.Context, caller Caller, byteCount int64, res
 			resume(func(isUsed bool) { g.uploads.release(cost, isUsed) }, nil)
 		}
 	}
-	if g.refillAndPass(now, cost) {
-		finish(nil)
-	} else if _, err := g.enqueue(newWaiter(ctx, caller, Demand{HeavyWrites: cost, LogSpace: cost}, finish, now)); err != nil {
-		finish(err)
-	} else {
-		wakeup.Notify(u.hasWaiters)
+	var err error
+	hasPassed := g.refillAndPass(now, cost)
+	if !hasPassed {
+		_, err = g.enqueue(newWaiter(ctx, caller, Demand{HeavyWrites: cost, LogSpace: cost}, finish, now))
 	}
+	u.mutex.Unlock()
+	if wakeup.Notify(u.hasWaiters); hasPassed || err != nil {
+		finish(err)
+	}
+}
+
+func (u *Uploads) selectGate(connection any) *uploadGate {
+	if u.IsLimited() || u.backlogged == nil {
+		return &u.overloaded
+	}
+	g := u.backlogged[connection]
+	if g == nil {
+		g = &uploadGate{gate: gate{resource: HeavyWrites}}
+		g.limit, u.backlogged[connection] = g, g
+	}
+	return g
 }
 
 // Run resumes waiting uploads until ctx ends.
@@ -152,14 +168,32 @@ func (u *Uploads) Run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-	for _, w := range append(u.overloaded.stop(), u.backlogged.stop()...) {
+	u.mutex.Lock()
+	stopped := u.overloaded.stop()
+	for _, g := range u.backlogged {
+		stopped = append(stopped, g.stop()...)
+	}
+	u.backlogged = nil
+	u.mutex.Unlock()
+	for _, w := range stopped {
 		w.resume(ErrStopped)
 	}
 }
 
 func (u *Uploads) dispatch(now time.Time) (hasWaiters bool) {
-	for _, w := range append(u.overloaded.release(now), u.backlogged.release(now)...) {
+	u.mutex.Lock()
+	released := u.overloaded.release(now)
+	for connection, g := range u.backlogged {
+		released = append(released, g.release(now)...)
+		if g.waitingCount.Load() > 0 {
+			hasWaiters = true
+		} else if g.uploads.heldCost.Load() == 0 && g.uploads.recentCost.Load() < minUploadWindow {
+			delete(u.backlogged, connection)
+		}
+	}
+	u.mutex.Unlock()
+	for _, w := range released {
 		w.resume(w.err)
 	}
-	return u.overloaded.waitingCount.Load()+u.backlogged.waitingCount.Load() > 0
+	return hasWaiters || u.overloaded.waitingCount.Load() > 0
 }

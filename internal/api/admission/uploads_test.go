@@ -109,3 +109,18 @@ func TestSmallUploadPassesTheLargeOnesOfItsConnection(t *testing.T) {
 		require.True(t, isAdmitted)
 	})
 }
+
+func TestBacklogOfOneConnectionDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newUploadFixture(t)
+		f.offerUploads(t, 100)
+		isAdmitted := false
+		f.Admit(t.Context(), Caller{Connection: "other"}, testUploadBytes, func(release func(bool), err error) {
+			isAdmitted = err == nil
+			release(true)
+		})
+		require.True(t, isAdmitted)
+		f.dispatch(time.Now())
+		require.Len(t, f.backlogged, 1, "an idle connection keeps no gate")
+	})
+}
