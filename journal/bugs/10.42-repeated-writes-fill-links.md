@@ -27,4 +27,4 @@ The retry budget stays, because it alone bounds the copies of small writes.
 ## Test
 
 `TestRefusedWritesDoNotCrossCongestedLinks` in `internal/api`, and those in `uploads_test.go` of `transport` and `admission`.
-The first replaces the expected failure `TestFleetDoesNotDoubleAnOverloadByRepetitions`, which counted a fleet's repetitions and modelled no link. A fleet repeats as often as before.
+A fleet repeats as often as before, so the bug is **open for writes of up to 2 KiB**: `TestFleetDoesNotDoubleAnOverloadByRepetitions` in `client` is expected to fail with those.

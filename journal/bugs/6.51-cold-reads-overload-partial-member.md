@@ -42,7 +42,7 @@ Profiles of seven wiped members on separate machines showed why writes still wai
 
 | Cause | Fix | Test |
 |---|---|---|
-| The first member took nearly all clients | A limit on connections while other members start | `TestFirstMemberAfterWipeLeavesClientsToThoseThatStart` in `tests/recovery` |
+| The first member took nearly all clients | None. A limit on connections was [undone](30.1-connection-limit-loses-leases.md); the figure above includes it | |
 | A read looked up a remote value in the index before its fetch was refused | It uses the location in the head cache | `TestRemoteValueOfCachedHeadNeedsNoLookup` |
 | The apply goroutine looked up each unflushed value that a transaction might read | A value that was written since `Open` is local | `TestValueWrittenSinceOpenIsListedWithoutLookup` |
 | The download kept a queue of 30 ms on the link | It yields to the log | `TestWindowYieldsToTheLogOnlyIfChunksShareItsQueue` |
