@@ -5,7 +5,7 @@
 One 32-core machine runs 35 members at a quarter of the log's rate and a few hundred calls a second. The target needs about 100 cores for the members and 30 for the generators.
 Does the table hold at the full rates, and if not, which resource ends first? Seven members with one member's share of the clients, and the whole log, come first. 35 follow.
 
-**It does not hold on these machines.** Their network and their shared processors end first, and no machine with a kernel network and dedicated cores was available in that number.
+**It does not hold on these machines.** Their network and their shared processors end first, and no machine with a kernel network and dedicated cores was available in that number. [time-table.md](time-table.md) has later runs.
 
 ## Method
 
