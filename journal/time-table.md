@@ -116,7 +116,7 @@ Seven members, each with a 35th of the clients and all 27,000 writes a second, o
 |---|---|---|---|---|---|
 | 0.4 | 303 / 3,015 | 270 / 3,670 | 28%; 1.3% | 31%; 1.8% | 47%; 6% |
 | Joined packets and the order of calls (23092626) | 184 / 1,671 | 213 / 3,408 | 9%; 2.3% | 8%; 1.1% | 16%; 0.9% |
-| Also [roots](roots.md) and the [backlog delay](external-delay.md) (89d04987) | 197 / 2,097 | 238 / 2,687 | 2.4%; 0.3% | 7%; 1.7% | 34%; 5% |
+| Also roots and the [backlog delay](external-delay.md) (89d04987) | 197 / 2,097 | 238 / 2,687 | 2.4%; 0.3% | 7%; 1.7% | 34%; 5% |
 | Also shedding from 200 ms (34ce7f8d) | 135 / 1,540 | 180 / 2,163 | 7%; 2.7% | | |
 | 34ce7f8d without roots | 164 / 1,835 | 193 / 3,211 | 1.9%; 0.1% | | |
 | 23092626 | 160 / 2,097 | 193 / 2,884 | 6%; 0.05% | | |
@@ -124,6 +124,7 @@ Seven members, each with a 35th of the clients and all 27,000 writes a second, o
 | 34ce7f8d | 180 / 2,228 | 225 / 3,342 | 10%; 3.1% | 15%; 2.9% | 35%; 7% |
 
 None of these lost a lease or had a wrong answer. **They show no gain from roots or from the backlog delay**: two runs of one version differ as much as the versions do.
+Roots were therefore dropped, and the documentation gives the runs without them. No zone was killed in those of 34ce7f8d.
 
 An earlier set had two or three VMs that could not apply the log beside their clients. There 23092626 failed 10% of the writes in one run, and the first versions of roots and the backlog delay 15-18% in three.
 The last of those, with a bypass of slow ancestors that was then dropped, lost 2 of the 40,000 leases, whose renewals had timed out.
@@ -133,10 +134,10 @@ The last of those, with a bypass of slow ancestors that was then dropped, lost 2
 | Target | State | Cause, and its measurement |
 |---|---|---|
 | 40,000 services: no lost lease | Met in all runs of the last two tables | |
-| No failed write, and a p99 within twice the idle one | **Missed** | The core's clients have a p99 of 164-524, and the median member's 328-1,835. Core members still have 1.0-1.3 followers, so batches descend chains of shared VMs, and one slow member delays all below it. The median gather is 112 ms, against 14-23 with seven members. Followers whose hosts stall refuse writes for log space. |
-| The same after a zone's loss | **Missed** | The 23 survivors receive 41,000-45,000 packets a second, which takes 83-92% of a tunnel. Requests and acknowledgements come from the clients, so a member cannot join them. A third of the writes fail, against 5-7% of the reads. |
+| No failed write, and a p99 within twice the idle one | **Missed** | The core's clients have a p99 of 164-524, and the median member's 328-1,835 (655-786 without roots). Core members still have 1.0-1.3 followers, so batches descend chains of shared VMs, and one slow member delays all below it. The median gather is 112 ms, against 14-23 with seven members. Followers whose hosts stall refuse writes for log space. |
+| The same after a zone's loss | **Missed** | The 23 survivors receive 41,000-45,000 packets a second, which takes 83-92% of a tunnel. Requests and acknowledgements come from the clients, so a member cannot join them. 16-35% of the writes fail, against 1-7% of the reads. |
 | After a wipe, writes succeed from 5 s after half serve, within twice the normal p99 | Met on B, at the bound on A, missed on C | Without a limit on connections, the first members take up to 3,960 of the 4,000 clients. Their apply waits for values that are not local, with a mean of up to 1 s. |
 | Watches catch up within 15 s | Met, counted from when half serve: 7, 4 and 13 s | On C, events were over 2 s late again in later seconds |
-| A bulk load within 144 s | Met in one run of three | It follows the slowest member's one apply goroutine. The new code took 138, 241 and 325 s where that member lost 1.1, 3.1 and 4.2 cores; 0.4 took 202, 218 and 233 s at 1.5, 2.7 and 2.9. With a slow member it is no faster than 0.4, and may be slower: these runs do not separate the version from the host. |
+| A bulk load within 144 s | Met in one run of three | It follows the slowest member's one apply goroutine. The new code took 138, 241 and 325 s where that member lost 1.1, 3.1 and 4.2 cores; 0.4 took 202, 218 and 233 s at 1.5, 2.7 and 2.9. With a slow member it is no faster than 0.4, and may be slower: these runs do not separate the version from the host. The pacing stays, because it keeps the waits even; on C two members still left service for a while, as with 0.4. |
 
 Not tried: four followers for each core member, whose links carried 85-107 of about 180 MB/s; leaving a parent whose hop stays slow; and machines with a kernel network and dedicated cores.
