@@ -25,8 +25,8 @@ type download struct {
 	// Its first bytes arrived at startedAt. At receivedAt it had receivedBytes of totalBytes, as for objectstore.ProgressFunc.
 	startedAt, receivedAt     time.Duration
 	receivedBytes, totalBytes int64
-	// isAbandoned has the request cancelled.
-	isAbandoned bool
+	// isAbandoned has the request cancelled. isRetained keeps it from being cancelled as surplus.
+	isAbandoned, isRetained bool
 }
 
 // downloads are those of one position, the oldest first.
@@ -44,9 +44,17 @@ func (d *downloads) remove(sentAt time.Duration) {
 
 func (d download) hasBytes() bool { return d.receivedBytes > 0 }
 
-// estimateRemainingSeconds requires hasBytes. The result is not positive if the size is unknown.
+// estimateTotalBytes assumes that half of a body of unknown size has arrived, so that only its rate decides on a hedge.
+func (d download) estimateTotalBytes() int64 {
+	if d.totalBytes < 0 {
+		return 2 * d.receivedBytes
+	}
+	return d.totalBytes
+}
+
+// estimateRemainingSeconds requires hasBytes.
 func (d download) estimateRemainingSeconds() float64 {
-	return (d.receivedAt - d.startedAt).Seconds() * float64(d.totalBytes-d.receivedBytes) / float64(d.receivedBytes)
+	return (d.receivedAt - d.startedAt).Seconds() * float64(d.estimateTotalBytes()-d.receivedBytes) / float64(d.receivedBytes)
 }
 
 func (p *protocol) handleDownloadProgress(request fetchRequest, receivedAt time.Duration, receivedBytes, totalBytes int64) {
@@ -61,7 +69,9 @@ func (p *protocol) handleDownloadProgress(request fetchRequest, receivedAt time.
 			d.startedAt = receivedAt
 		}
 		d.receivedAt, d.receivedBytes, d.totalBytes = receivedAt, receivedBytes, totalBytes
-		if s.position == p.committed+1 && !s.isOpen && s.entry == nil {
+		// A hedge that is behind another download, or outlasts one, does not determine when the entry arrives.
+		isBehind := slices.ContainsFunc(s.downloads, func(other download) bool { return other.isRetained && other.receivedBytes > receivedBytes })
+		if s.position == p.committed+1 && !s.isOpen && s.entry == nil && !s.isConfirming && !isBehind {
 			p.observeBlockingDownload(*d)
 		}
 	}
@@ -119,7 +129,10 @@ func (s *slot) isAbandonedDownload(sentAt time.Duration) bool {
 	return index >= 0 && s.downloads[index].isAbandoned
 }
 
-// isSurplusDownload reports whether the GET of s that was sent at sentAt is neither the oldest nor the newest.
+// isSurplusDownload reports whether the GET of s that was sent at sentAt is not the oldest, the newest or a retained one.
 func (s *slot) isSurplusDownload(sentAt time.Duration) bool {
+	if index := s.downloads.find(sentAt); index >= 0 && s.downloads[index].isRetained {
+		return false
+	}
 	return len(s.downloads) > maxDownloadCount && sentAt > s.downloads[0].sentAt && sentAt < s.downloads[len(s.downloads)-1].sentAt
 }

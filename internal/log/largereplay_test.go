@@ -98,3 +98,93 @@ func TestReplayHedgesDownloadOnSlowConnection(t *testing.T) {
 		})
 	}
 }
+
+// throttledStore delivers the bodies of the first slowGetCounts[key] successful GETs of each key at bytesPerSecond.
+type throttledStore struct {
+	objectstore.Store
+	tasks          scheduler.Scheduler
+	slowGetCounts  map[string]int
+	bytesPerSecond int64
+	isSizeUnknown  bool
+}
+
+// wrapReplayStore returns a testCluster.wrapStore that leaves the writer's store unthrottled.
+func (s *throttledStore) wrapReplayStore(c *testCluster) func(Config, objectstore.Store) objectstore.Store {
+	return func(config Config, inner objectstore.Store) objectstore.Store {
+		if len(c.members) == 0 {
+			return inner
+		}
+		s.Store, s.tasks = inner, config.Scheduler
+		return s
+	}
+}
+
+func (s *throttledStore) Get(ctx context.Context, key string) ([]byte, error) {
+	report := objectstore.GetProgressFunc(ctx)
+	if report == nil || s.slowGetCounts[key] == 0 {
+		return s.Store.Get(ctx, key)
+	}
+	s.slowGetCounts[key]--
+	body, err := s.Store.Get(ctx, key)
+	totalBytes := int64(len(body))
+	if s.isSizeUnknown {
+		totalBytes = -1
+	}
+	for receivedBytes := s.bytesPerSecond / 100; receivedBytes < int64(len(body)); receivedBytes += s.bytesPerSecond / 100 {
+		report(receivedBytes, totalBytes)
+		if err := s.tasks.Sleep(ctx, 10*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+	return body, err
+}
+
+func TestReplayReplacesSlowConnections(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowGetCounts map[uint64]int
+		isSizeUnknown bool
+	}{
+		"slow hedges":      {slowGetCounts: map[uint64]int{5: 4}},
+		"first entry":      {slowGetCounts: map[uint64]int{1: 3}},
+		"several entries":  {slowGetCounts: map[uint64]int{3: 2, 4: 1, 9: 3, 15: 2}},
+		"unknown size":     {slowGetCounts: map[uint64]int{5: 1}, isSizeUnknown: true},
+		"unknown, repeats": {slowGetCounts: map[uint64]int{5: 3}, isSizeUnknown: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, 1)
+			store := &throttledStore{slowGetCounts: map[string]int{}, bytesPerSecond: 5000, isSizeUnknown: test.isSizeUnknown}
+			for position, count := range test.slowGetCounts {
+				store.slowGetCounts[logformat.FormatKey(position)] = count
+			}
+			c.wrapStore = store.wrapReplayStore(c)
+			duration, _ := largeLog{0, 20, 500 << 10}.replay(c, simlink.Unlimited)
+			t.Logf("%v of simulated time", duration)
+			require.Less(t, duration, 10*time.Second, "simulated time")
+			for key, count := range store.slowGetCounts {
+				require.Zero(t, count, "unused slow GETs of %s", key)
+			}
+		})
+	}
+}
+
+func TestFinishedSlowDownloadDoesNotPreventHedge(t *testing.T) {
+	p := &protocol{}
+	p.now, p.slots = 10*time.Second, map[uint64]*slot{}
+	body := make([]byte, 50000)
+	p.tailReader.replay.observeResult(fetchResult{body: body, latency: 20 * time.Millisecond}, true)
+	p.tailReader.replay.observeResult(fetchResult{body: body, latency: 10 * time.Second}, false)
+	p.slots[1] = &slot{position: 1, downloads: downloads{{receivedAt: p.now, receivedBytes: 50000, totalBytes: 500000}}}
+	require.False(t, p.isReceiving(p.slots[1]))
+}
+
+func TestScanDoesNotWaitForSlowReadOfCommittedEntry(t *testing.T) {
+	c := newTestCluster(t, 1)
+	// The rate extends checkTimeout. The scan and the replay each get one slow read of the last entry.
+	store := &throttledStore{slowGetCounts: map[string]int{logformat.FormatKey(40): 2}, bytesPerSecond: 12000}
+	c.wrapStore = store.wrapReplayStore(c)
+	duration, _ := largeLog{0, 40, 500 << 10}.replay(c, simlink.Unlimited)
+	t.Logf("%v of simulated time", duration)
+	require.Zero(t, store.slowGetCounts[logformat.FormatKey(40)])
+	require.Less(t, duration, 10*time.Second, "simulated time")
+}

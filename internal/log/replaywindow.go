@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log/flow"
@@ -15,6 +16,8 @@ const (
 	targetReplayLatency = 2 * time.Second
 	// A download is hedged if its remainder takes slowDownloadFactor times as long as a new GET should.
 	slowDownloadFactor = 2
+	// Downloads whose total rate is idleLinkFactor times below the peak rate are limited by their connections, not by the link.
+	idleLinkFactor = 4
 	// rateSampleTime is how long a body arrives before its rate counts as that of the link.
 	rateSampleTime = time.Second
 )
@@ -28,14 +31,20 @@ type replayWindow struct {
 	latency, answeredSentAt time.Duration
 	// bytesPerSecond is the rate of the last large download, or 0.
 	bytesPerSecond float64
+	// peakBytesPerSecond is the highest such rate. Each slower download that blocked the prefix lowers it, at most by half.
+	peakBytesPerSecond float64
 	// Until slowUntil, the link limits the downloads, although GETs of the first bytes are fast.
 	slowUntil time.Duration
 }
 
-func (w *replayWindow) observeResult(result fetchResult) {
+func (w *replayWindow) observeResult(result fetchResult, isBlocking bool) {
 	isLarge := len(result.body) >= flow.BulkBytes
 	if isLarge {
 		w.bytesPerSecond = float64(len(result.body)) / result.latency.Seconds()
+		if isBlocking {
+			w.peakBytesPerSecond /= 2
+		}
+		w.peakBytesPerSecond = max(w.peakBytesPerSecond, w.bytesPerSecond)
 	}
 	switch {
 	case errors.Is(result.err, context.DeadlineExceeded), isLarge && result.latency > requestTimeout:
@@ -99,23 +108,51 @@ func (p *protocol) isHeldByReplayWindow(s *slot) bool {
 }
 
 // isReceiving reports whether a download of s is under way that another GET is unlikely to overtake. Only the entry
-// that blocks the prefix gets one: if its bytes have stopped, or once if they arrive much more slowly than the last entry's.
+// that blocks the prefix gets one: if its bytes have stopped, or arrive much more slowly than those of a new GET should.
 func (p *protocol) isReceiving(s *slot) bool {
-	receivingCount := 0
-	for _, d := range s.downloads {
-		if !d.hasBytes() {
-			continue
-		}
-		if s.position > p.committed+1 {
-			return true
-		}
-		if p.isDue(d.receivedAt + max(p.health.getLatency.getHedgeDelay(), (d.receivedAt-d.startedAt)/2)) {
-			continue
-		}
-		expectedSeconds := float64(max(d.totalBytes, 0)) / cmp.Or(p.tailReader.replay.bytesPerSecond, slowTransferRate)
-		if receivingCount++; receivingCount == maxDownloadCount || d.estimateRemainingSeconds() <= slowDownloadFactor*expectedSeconds {
-			return true
+	if s.position > p.committed+1 {
+		return slices.ContainsFunc(s.downloads, download.hasBytes)
+	}
+	return slices.ContainsFunc(s.downloads, func(d download) bool {
+		return p.isProgressing(d) && d.estimateRemainingSeconds() <= slowDownloadFactor*float64(d.estimateTotalBytes())/p.estimateDownloadRate()
+	})
+}
+
+// isProgressing reports whether bytes of d have arrived recently, and d is not being cancelled.
+func (p *protocol) isProgressing(d download) bool {
+	return d.hasBytes() && !d.isAbandoned && !p.isDue(d.receivedAt+max(p.health.getLatency.getHedgeDelay(), (d.receivedAt-d.startedAt)/2))
+}
+
+// estimateDownloadRate returns the bytes per second that a new GET should receive.
+func (p *protocol) estimateDownloadRate() float64 {
+	w, totalRate := &p.tailReader.replay, 0.0
+	for position := p.committed + 1; position <= p.committed+fetchWindow; position++ {
+		if s := p.slots[position]; s != nil {
+			for _, d := range s.downloads {
+				if d.hasBytes() && p.now > d.sentAt {
+					totalRate += float64(d.receivedBytes) / (p.now - d.sentAt).Seconds()
+				}
+			}
 		}
 	}
-	return false
+	if totalRate*idleLinkFactor < w.peakBytesPerSecond {
+		return w.peakBytesPerSecond
+	}
+	return cmp.Or(w.bytesPerSecond, slowTransferRate)
+}
+
+// abandonSlowHedges precedes a further GET of s. Of the progressing downloads, it retains only the one with the most bytes.
+// So repeated hedges take no more of a slow link than one does, and cannot keep the entry from arriving.
+func (p *protocol) abandonSlowHedges(s *slot) {
+	var retained *download
+	for index := range s.downloads {
+		if d := &s.downloads[index]; p.isProgressing(*d) && (retained == nil || d.receivedBytes > retained.receivedBytes) {
+			retained = d
+		}
+	}
+	for index := range s.downloads {
+		d := &s.downloads[index]
+		d.isRetained = d == retained
+		d.isAbandoned = d.isAbandoned || !d.isRetained && p.isProgressing(*d)
+	}
 }

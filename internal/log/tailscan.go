@@ -87,12 +87,9 @@ func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *i
 	}
 	gap := result.Committed + uint64(gaplessCount) + 1
 	for index := len(positions) - 1; index >= max(len(positions)-2*logformat.ClaimWindow, 0); index-- {
-		object, err := l.store.ReadEntry(ctx, positions[index])
-		for errors.Is(err, retry.ErrUnreadable) {
-			if l.Status().Committed >= positions[index] {
-				return nil // Peers have supplied this entry and all below it.
-			}
-			object, err = l.store.ReadEntry(ctx, positions[index])
+		object, isCommitted, err := l.readUnlessCommitted(ctx, positions[index])
+		if isCommitted {
+			return nil // Peers or the replay have supplied this entry and all below it.
 		}
 		result.ReadCount++
 		if err != nil {
@@ -115,4 +112,22 @@ func (l *Log) readLastEntries(ctx context.Context, positions []uint64, result *i
 		}
 	}
 	return nil
+}
+
+// readUnlessCommitted reads the object at position. It gives up on an unreadable object
+// or a slow read once this member has committed position, which leaves nothing to prove.
+func (l *Log) readUnlessCommitted(ctx context.Context, position uint64) (object logstore.Object, isCommitted bool, err error) {
+	isNeeded := func() bool { return l.Status().Committed < position }
+	readContext, cancel := l.config.Scheduler.WithExtensibleTimeout(ctx, checkTimeout, isNeeded)
+	defer cancel()
+	for {
+		object, err = l.store.ReadEntry(readContext, position)
+		isTimedOut := err != nil && readContext.Err() != nil && ctx.Err() == nil
+		if !isTimedOut && !errors.Is(err, retry.ErrUnreadable) {
+			return object, false, err
+		}
+		if isTimedOut || !isNeeded() {
+			return logstore.Object{}, true, nil
+		}
+	}
 }

@@ -20,7 +20,7 @@ A trace shows three sources of surplus downloads:
 
 A member could not tell a GET that is receiving bytes from a lost one. The back ends now report the progress of a body through the context.
 
-- A replay hedges a receiving GET only if its entry blocks the prefix: when its bytes stop, or once if its remainder takes twice as long as the last entry did. So a slow connection is still replaced.
+- A replay hedges a receiving GET only if its entry blocks the prefix: when its bytes stop, or if its remainder takes twice as long as the last entry did. [30.2](30.2-replay-waits-for-slow-connection.md) repeats that hedge.
 - The timeout of a GET of an entry starts again while 16 KiB arrive in each period, up to 16 times.
 - If the blocking entry needs over 15 s more, the window falls to two, and the downloads above it that are less than half done are cancelled. GETs of the first bytes do not grow it while the link is full.
 - The log's scans and audits wait while a replay fills the link. They cannot read only the first bytes: an entry's predecessor and checksum are at its end.
