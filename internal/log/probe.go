@@ -123,3 +123,20 @@ func (b *probeBudget) updateUsage(now, spacing time.Duration) {
 	b.usage += (usage - b.usage) / 4
 	b.probeCount, b.measuredAt = 0, now
 }
+
+// probeStalledPosition replaces a follower's polls of the tail while that is beyond the fetch limit. A follower sends
+// no other GET for vacant positions, and needs an answer to end isFailing, to keep its tail check, and to join the core.
+// The response is a prefix, so it needs no memory budget.
+func (p *protocol) probeStalledPosition() {
+	position := p.committed + 1
+	if !p.tree.isFollower() || p.frontier < position || !p.checker.IsPinned(position) || p.getTailSlot(1) != nil {
+		return
+	}
+	s, interval := p.getSlot(position), min(idlePollInterval, p.group.getStoreSampleInterval())
+	if s.isOccupied && !p.group.needsProbe || !p.isDue(p.tailReader.lastPollAt+interval) {
+		return
+	}
+	p.sendFetch(s, fetchRequest{barrierEpoch: p.barriers.sealedEpoch, isPrefixOnly: true, isUncounted: true})
+	p.tailReader.lastPollAt = p.now
+	p.scheduleStep(p.now + interval)
+}

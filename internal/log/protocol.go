@@ -145,6 +145,7 @@ func (p *protocol) step() effects {
 		p.followTail()
 		p.barriers.probeTail(requestedEpoch)
 	}
+	p.probeStalledPosition()
 	p.checker.ScheduleConfirmations(p.health.getLatency.getHedgeDelay(), p.tree.countGroupMembers() > 1)
 	p.scheduleOriginCheck()
 	p.tree.sendUpdate()

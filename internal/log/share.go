@@ -54,7 +54,12 @@ func (p *protocol) describePace() pace {
 
 // isFitToClaim reports whether nothing that this member knows without its peers speaks against its claims.
 func (p *protocol) isFitToClaim() bool {
-	return p.writes.canReachStore() && p.checker.CanClaim(p.frontier+1)
+	position := p.frontier + 1
+	// A stall fills the window, whose vacant positions still need claims. Only a frontier beyond it shows that this member is behind.
+	if p.frontier == p.committed+logformat.ClaimWindow && p.occupiedThrough == p.committed {
+		position = p.frontier
+	}
+	return p.writes.canReachStore() && p.checker.CanClaim(position)
 }
 
 // updateCore sends a core member's heartbeats.

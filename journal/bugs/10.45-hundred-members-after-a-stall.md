@@ -24,7 +24,7 @@ Followers changed parents at most 91 and 74 times a second, and not for long. Th
 45 member processes on four cores reproduce it, with 0.6 MB/s of log. During the stall the core grew from 7 to 30 members, whose messages to each other kept the processors busy.
 No core member could claim, so each follower saw vacancies, and joined before its own requests had failed. Nobody leaves the core while a position is overdue, which on busy processors is always.
 
-If most of the core is vacant, a follower now joins only after the store has answered a new GET of its own. A surplus member may leave whenever an entry has committed within a second.
+If most of the core is vacant, a follower now joins only after the store has answered a new GET of its own. [31.1](31.1-followers-do-not-replace-core.md) ensures that it sends one. A surplus member may leave whenever an entry has committed within a second.
 
 | One run each | Core in the stall | Failed writes, of about 4,000 | Last failed write after the stall |
 |---|---|---|---|
