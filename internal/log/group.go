@@ -50,6 +50,7 @@ type peerState struct {
 	roundTrip, roundTripExpiresAt time.Duration
 
 	parent   parentLink
+	root     rootLink
 	follower followerLink
 	flow     peerFlow
 	distance peerDistance
@@ -59,7 +60,8 @@ type peerState struct {
 func newPeerState() *peerState {
 	return &peerState{
 		heardAt: distantPast, expectedSince: distantPast, couldClaimAt: distantPast, referredAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast},
-		parent: parentLink{reportedAt: distantPast, askedAt: distantFuture}, flow: peerFlow{receivedAt: distantPast},
+		parent: parentLink{reportedAt: distantPast, replyTimer: replyTimer{askedAt: distantFuture}}, flow: peerFlow{receivedAt: distantPast},
+		root:     rootLink{replyTimer: replyTimer{askedAt: distantFuture}, requestedAt: distantPast, acceptedAt: distantPast},
 		distance: peerDistance{queriedAt: distantPast, reportedAt: distantPast},
 	}
 }

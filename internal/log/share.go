@@ -110,6 +110,10 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		p.tree.handleFollowerReport(sender, m)
 	case parentReport:
 		p.tree.handleParentReport(sender, m)
+	case rootRequest:
+		p.tree.handleRootRequest(sender, m)
+	case rootReply:
+		p.tree.handleRootReply(sender, m)
 	case submission:
 		p.tree.handleSubmission(sender, m)
 	case opening:
@@ -117,7 +121,7 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 			p.observeOpening(m.position)
 		}
 	case update:
-		p.handleUpdate(m)
+		p.handleUpdate(sender, m)
 	case linkMark, markAcknowledgement, queueReport, backlogReport:
 		p.flow.handleMessage(sender, m)
 	case distanceQuery, distanceReport:
@@ -173,7 +177,7 @@ func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 		sender.link.report, sender.link.reportedAt = m, p.now
 	case announcement:
 		p.echoAnnouncement(sender, m)
-		p.handleAnnouncement(m)
+		p.handleAnnouncement(m, announcementDelay)
 	case candidate:
 		if s := p.getSlot(m.position); s != nil && len(m.batchIDs) > 0 {
 			s.candidates = append(s.candidates, m)
@@ -240,11 +244,11 @@ func (p *protocol) findTarget(id logformat.BatchID, target uint64) uint64 {
 	return target
 }
 
-func (p *protocol) handleUpdate(m update) {
+func (p *protocol) handleUpdate(sender *peerState, m update) {
 	p.tree.poolUpdate(m.batches)
 	p.assembleEntries()
 	for _, a := range m.announcements {
-		p.handleAnnouncement(a)
+		p.handleAnnouncement(a, p.tree.getBatchDelay(sender))
 	}
 }
 
@@ -276,12 +280,13 @@ func (m announcement) buildEntry(batches []logformat.Batch) logformat.Entry {
 	return logformat.Entry{Position: m.position, Timestamp: m.timestamp, ClaimantID: m.claimantID, Batches: batches, Predecessor: m.predecessor}
 }
 
-func (p *protocol) handleAnnouncement(m announcement) {
+// handleAnnouncement waits batchDelay for the batches that this member lacks.
+func (p *protocol) handleAnnouncement(m announcement, batchDelay time.Duration) {
 	p.compareAnnouncement(m)
 	if s := p.getSlot(m.position); s != nil && s.entry == nil {
 		s.announcement = &m
 		p.frontier = max(p.frontier, m.position)
-		p.markOccupied(s, announcementDelay)
+		p.markOccupied(s, batchDelay)
 		p.assembleEntry(s)
 	}
 }
