@@ -39,9 +39,10 @@ Every other entry of 0.4's list is unchanged. 12.13 is settled for new moves onl
 | The order of calls, and the pacing of bulk loads | 29.1 | By reading, its form on congested links |
 | Replays, downloads and checkpoint uploads | 30.1 (P1; its change was undone), 30.2 (P1) | |
 | Trees and flow control: 17-20 members under faults, an upgrade with a rollback, a mirror | 31.1 | |
+| The fixes of 27.1-27.4, 30.2 and 31.1 | | 32.1 |
 | Measurements and seeds | [One racer after a stall](racers-after-a-stall.md); a slow restore lost its log (af8bcf74) | [A backlog of events delays renewals and expiry](saturated-client-links.md#a-backlog-of-events-delays-expiry) |
 
-All of 27.1-31.1 were regressions of the work on speed. None of those checks found a lost write or a wrong answer.
+All of 27.1-32.1 were regressions of the work on speed. None of those checks found a lost write or a wrong answer.
 
 **No independent check yet:** the fixes of 24.1, 24.2, 25.3, 26.1-26.4 and 26.7, and the documentation of 16.11. Those of 16.8, 17.7 and 24.5 were only read.
 The checkers did not run the triggers of 13.1, 13.2, 13.5, 3.21, 14.5, 14.6, 14.8, 15.1, 16.6 and 19.2.
@@ -80,12 +81,12 @@ No run had a wrong answer, and none used the final commit.
 
 | Case | Target | 0.4 | Now | Verdict |
 |---|---|---|---|---|
-| 40,000 services on 35 members | No failed write | 28% fail, 303 / 3,015; 47% after a zone's loss | 2-8% fail, 164-172 / 1,835-3,146; 16-35% after it. No lost lease | **Missed** |
+| 40,000 services on 35 members | No failed write | 28% fail, 303 / 3,015; 47% after a zone's loss | 2-10% fail, 135-197 / 1,540-2,228; 34-35% after it. No lost lease | **Missed** |
 | Seven members with one member's share each, after two die | | p99 1,229-2,163 | 213-385 | |
 | Wipe of all: the last failed write, after half serve | 5 s | 6, 10, 31 s | 5, 8 s | **Met once in two runs** |
 | Watches after that wipe | 15 s | Not in 120 s | 4, 7 and 13 s after half serve, which is 21-45 s after the kill | Met from the time of serving; one run fell behind again |
 | Two and three times the processors' capacity | Writes 90% of their peak, all calls 80% | Writes 2,800-9,000 a second | 7,700-9,800, or 85-108%. All calls 50-65% of the old peak. Before the last change to flow control | **Missed** ([why](priority.md)) |
-| A zone dies at 2x: the worst second | 125 | ZONEOLD | ZONENEW | ZONEVERDICT |
+| A zone dies at 2x: the worst second | 125 | 131, 145, 124 | 111, 122, 119; 135 on a contended host | Met narrowly. More writes fail with their connections: 688-871 against 580-739 |
 | Bulk load of 20 GB | 144 s, twice the limit | 202, 218, 233 s | 138, 241, 325 s | **Met once in three runs** |
 | 1x, and its bill | No worse | 49-50 / 79-81; $4,434-4,468 | 49-50 / 79-80; $4,415-4,488 | Met |
 
@@ -105,7 +106,7 @@ No run had a wrong answer, and none used the final commit.
 
 - Weaker than in 0.4, by a checker's reading: `TestMoveToAnotherServer` has no member of an earlier release, because `PreviousRelease` is still 0.3. The simulation's budget counts only the keys of entries, and it waives progress after a lost survivor.
 - Not seen to fail without their fix, although their cases did: the tests of 12.1, 12.17, 14.1, 14.7, 16.3, 16.8 and 22.3, and two of the mirror in `tests/operations`.
-- Open bugs without an expected-failure test: the rest of 1.54, 1.49, 1.55, 4.23, 10.2, 11.26, and the delay by a backlog of events.
+- Open bugs without an expected-failure test: the rest of 1.54, 1.49, 1.55, 4.23, 10.2, 11.26, 32.1, and the delay by a backlog of events.
 - `TestStragglerStopsRacingUntilItsLinkRecovers` passes with its seed, but misses its limit with 11 of 40 others (11 of 60 before). The tests of packet joining, 27.1, 27.3 and 27.4 were not seen to fail without their fixes.
 - `TestShortStallsDelayExpiryByOneGracePeriodAtMost` failed once at a load average of 180. One cause, found by reading, is fixed; 72 further runs passed. A stall of the CPU can still fail it.
 - `TestTimeToLiveIsALowerBound/wipe` failed once by 0.1 s, beside all other process tests at a load average of 135. The bound of the remaining TTL is unchanged since 0.4, and loosens when a poll of the tail is late (by reading). `scripts/test` now runs the lease tests alone, and one other package for each eight cores.
@@ -115,6 +116,8 @@ No run had a wrong answer, and none used the final commit.
 
 ## Leads
 
+- [Roots](roots.md#whether-to-keep-them) show no gain at full size, and should probably go. A build without them once reported a TTL of 6 s with 9.9 s left, in simulation seed 1000000021.
+- After the fix of 31.1, one of six faults still took 5 s. With other seeds, `TestAllRequestsCompleteUnderFaults/all_cut_off/0` failed once: its members ended three positions apart.
 - Wider trees, and leaving a slow parent, were not tried at 35 members.
 - After a backlog of events, an unrenewed lease of 5 s outlasted the lag mark by over a minute.
 - 20,000 watchers with random starts resumed in 3.6-5.5 s after a bulk load, against 1.3-3.4 s before the shared scan (noisy, and only the old build had a profile). A block's scan is charged by a constant.

@@ -66,3 +66,9 @@ A trial that saturates the links again doubles that time, up to 160 minutes. Abo
 The further pings changed the draws of `TestStragglerStopsRacingUntilItsLinkRecovers`, and its member stayed distant for 1.7 s. It takes a round trip below 3/4 of the lowest one for a recovery, but the lowest fell in smaller steps.
 The reference is now the lowest of the first 16 samples. That removes one cause only: 11 of 40 other seeds still miss the test's limit, against 11 of 60 before.
 In three traced seeds the member returned, compared its few new samples of the store with its peers' many, and left the core again for 2 s. Waiting for 32 samples instead of 8 did not help.
+
+## Whether to keep them
+
+At [full size](time-table.md#40000-services-1), two runs with roots failed 7-10% of the writes and 3% of the reads, and two without them 2-8% and 0.1-0.2%. Two runs of one version differ as much, so **no gain is shown**, and a loss is not excluded.
+That favours the simpler design. Commit 2fffeca8 removes roots, and the next one undoes that: seed 8 of `TestCoreWithoutStoreIsReplacedInTimeOnEverySeed` then takes 1,697 ms against its limit of 1,500.
+The trace matches bug 1.40, in which followers that have joined the core leave it again. The removal can follow the fix of that. The independent checks under faults all ran with roots.

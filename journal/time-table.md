@@ -124,7 +124,7 @@ Seven members, each with a 35th of the clients and all 27,000 writes a second, o
 | 34ce7f8d | 180 / 2,228 | 225 / 3,342 | 10%; 3.1% | 15%; 2.9% | 35%; 7% |
 
 None of these lost a lease or had a wrong answer. **They show no gain from roots or from the backlog delay**: two runs of one version differ as much as the versions do.
-Roots were therefore dropped, and the documentation gives the runs without them. No zone was killed in those of 34ce7f8d.
+[Roots](roots.md#whether-to-keep-them) are still on, and the documentation gives the runs with them. No zone was killed with 34ce7f8d without roots.
 
 An earlier set had two or three VMs that could not apply the log beside their clients. There 23092626 failed 10% of the writes in one run, and the first versions of roots and the backlog delay 15-18% in three.
 The last of those, with a bypass of slow ancestors that was then dropped, lost 2 of the 40,000 leases, whose renewals had timed out.
