@@ -106,7 +106,7 @@ No run had a wrong answer, and none used the final commit.
 
 - Weaker than in 0.4, by a checker's reading: `TestMoveToAnotherServer` has no member of an earlier release, because `PreviousRelease` is still 0.3. The simulation's budget counts only the keys of entries, and it waives progress after a lost survivor.
 - Not seen to fail without their fix, although their cases did: the tests of 12.1, 12.17, 14.1, 14.7, 16.3, 16.8 and 22.3, and two of the mirror in `tests/operations`.
-- Open bugs without an expected-failure test: the rest of 1.54, 1.49, 1.55, 4.23, 10.2, 11.26, 32.1, and the delay by a backlog of events.
+- Open bugs without an expected-failure test: the rest of 1.54, 1.49, 1.55, 4.23, 10.2, 11.26, and the delay by a backlog of events.
 - `TestStragglerStopsRacingUntilItsLinkRecovers` passes with its seed, but misses its limit with 11 of 40 others (11 of 60 before). The tests of packet joining, 27.1, 27.3 and 27.4 were not seen to fail without their fixes.
 - `TestShortStallsDelayExpiryByOneGracePeriodAtMost` failed once at a load average of 180. One cause, found by reading, is fixed; 72 further runs passed. A stall of the CPU can still fail it.
 - `TestTimeToLiveIsALowerBound/wipe` failed once by 0.1 s, beside all other process tests at a load average of 135. The bound of the remaining TTL is unchanged since 0.4, and loosens when a poll of the tail is late (by reading). `scripts/test` now runs the lease tests alone, and one other package for each eight cores.
