@@ -39,7 +39,7 @@ Every other entry of 0.4's list is unchanged. 12.13 is settled for new moves onl
 | The order of calls, and the pacing of bulk loads | 29.1 | By reading, its form on congested links |
 | Replays, downloads and checkpoint uploads | 30.1 (P1; its change was undone), 30.2 (P1) | |
 | Trees and flow control: 17-20 members under faults, an upgrade with a rollback, a mirror | 31.1 | |
-| The fixes of 27.1-27.4, 30.2 and 31.1 | | 32.1 |
+| The fixes of 27.1-27.4, 30.2 and 31.1; 18 members under faults, mixed with 0.4 | 32.2 (a wrong limit in the documents of 10.42) | 32.1 |
 | Measurements and seeds | [One racer after a stall](racers-after-a-stall.md); a slow restore lost its log (af8bcf74) | [A backlog of events delays renewals and expiry](saturated-client-links.md#a-backlog-of-events-delays-expiry) |
 
 All of 27.1-32.1 were regressions of the work on speed. None of those checks found a lost write or a wrong answer.

@@ -69,7 +69,7 @@ Without congested links, one client in a closed loop, and builds that differ onl
 ## Cost and limits
 
 - A write above 2 KiB takes one more round trip while its connection has the narrow window. A refused one still costs 2 KiB.
-- Writes of up to 2 KiB, and those over JSON, cross the link as before. A reverse proxy receives the whole request, so only its link to the member gains.
+- Writes of up to 2 KiB, and those over JSON, cross the link as before. So do those of up to 4 KiB, unless larger ones have started the limit. A reverse proxy receives the whole request, so only its link to the member gains.
 - Go clients still repeat their waiting writes until their deadline, so writes were slow for 5 s after the burst, against 4-8 s before.
 - Before the first sign of the overload, and for up to one sweep after it, writes cross in full.
 - These refusals count in `tailrace_admission_refused_total`, but not in `grpc_server_handled_total`, because no handler has started.

@@ -1,6 +1,6 @@
 # 10.42 Repeated writes fill a member's only link
 
-Status: fixed for writes above 2 KiB. An independent check (a model) found it.
+Status: fixed for writes above 4 KiB. An independent check (a model) found it.
 
 ## How it showed
 
@@ -27,4 +27,4 @@ The retry budget stays, because it alone bounds the copies of small writes.
 ## Test
 
 `TestRefusedWritesDoNotCrossCongestedLinks` in `internal/api`, and those in `uploads_test.go` of `transport` and `admission`.
-A fleet repeats as often as before, so the bug is **open for writes of up to 2 KiB**: `TestFleetDoesNotDoubleAnOverloadByRepetitions` in `client` is expected to fail with those.
+A fleet repeats as often as before, so the bug is **open for writes of up to 4 KiB**, which never start the limit (32.2: an independent model's check found that the documents said 2 KiB), and for [some transactions](27.3-large-reads-wait-as-uploads.md). `TestFleetDoesNotDoubleAnOverloadByRepetitions` in `client` is expected to fail with those.
