@@ -104,6 +104,8 @@ No run had a wrong answer, and none used the final commit.
 
 ## Tests
 
+- **Seed 2000000016 fails without a planted bug** (11.26), and the four planted bugs `flow-*` are "caught" on it. Fix it, and have `mutate` check each seed without its bug.
+- Only about one seed in thousands shows `report-full-ttl-after-slow-renewal`: 2514 before the last changes to the log, and 5829 after them. The search now ends at 10,000 seeds instead of 5,000. Nobody else has checked that change.
 - Weaker than in 0.4, by a checker's reading: `TestMoveToAnotherServer` has no member of an earlier release, because `PreviousRelease` is still 0.3. The simulation's budget counts only the keys of entries, and it waives progress after a lost survivor.
 - Not seen to fail without their fix, although their cases did: the tests of 12.1, 12.17, 14.1, 14.7, 16.3, 16.8 and 22.3, and two of the mirror in `tests/operations`.
 - Open bugs without an expected-failure test: the rest of 1.54, 1.49, 1.55, 4.23, 10.2, 11.26, and the delay by a backlog of events.

@@ -13,3 +13,6 @@ That makes it a case of 1.27, and not of flow control. No fix was tried.
 **Seed 2052200017.** One of two members was still 130 positions behind 5 s after the outage, on a link of 10 Mbit/s. It was not traced further.
 
 The distant region's 11-22 s were not measured again.
+
+**Seed 2000000016** fails since the changes to flow control, and passed at c5836f34: 5 s after a burst, the write p90 is 1.1 s instead of 89 ms. It was not traced, so other draws may explain it.
+The four planted bugs `flow-*` are reported on this seed, so **their detection proves nothing until it passes**.
