@@ -2,13 +2,22 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/nilvane/tailrace/internal/log/logstore"
+	"github.com/nilvane/tailrace/internal/objectstore"
 )
 
-// pagesPerPass bounds each of a sweep's two passes over the listing of the log.
-const pagesPerPass = 16
+const (
+	// pagesPerPass bounds each of a sweep's two passes over the listing of the log.
+	pagesPerPass = 16
+	// maxEmptyPageCount ends a pass. With soft delete, Azure lists days of deleted entries as thousands of empty pages.
+	maxEmptyPageCount = 32
+)
+
+var errTooManyEmptyPages = errors.New("the listing has too many empty pages")
 
 // sweep is the search for what remains in retired segments: objects that late PUTs
 // recreated, tombstones whose pins are gone, and the work of collectors that crashed.
@@ -41,7 +50,10 @@ func (c *Collector) Sweep(ctx context.Context, floor uint64) (isFinished bool, e
 		s.position, s.remainingPageCount, s.isRecentPass = s.rotationPosition, pagesPerPass, false
 	}
 	hasReachedEnd, err := c.sweepPage(ctx)
-	if err != nil {
+	if errors.Is(err, errTooManyEmptyPages) {
+		s.position, s.hasRotated = 0, true // The next rotation starts again.
+		return c.endPass(false), nil
+	} else if err != nil {
 		return false, err
 	}
 	if s.remainingPageCount--; !hasReachedEnd && s.remainingPageCount > 0 {
@@ -77,7 +89,7 @@ func (c *Collector) endPass(hasReachedEnd bool) bool {
 func (c *Collector) sweepPage(ctx context.Context) (hasReachedEnd bool, err error) {
 	var segments []segmentObjects
 	size, objectCount := c.logStore.SegmentSize(), 0
-	if err := c.logStore.WithCopies().ScanPositions(ctx, c.sweep.position+1, c.nextSegment*size-1, func(object logstore.ObjectInfo) bool {
+	if err := c.scanRetired(ctx, func(object logstore.ObjectInfo) bool {
 		if segment := object.Position / size; len(segments) == 0 || segments[len(segments)-1].segment != segment {
 			segments = append(segments, segmentObjects{segment: segment})
 		}
@@ -108,4 +120,21 @@ func (c *Collector) sweepPage(ctx context.Context) (hasReachedEnd bool, err erro
 		return false, err
 	}
 	return hasReachedEnd, c.writeTombstones(ctx)
+}
+
+// scanRetired visits the retired objects that the current pass has yet to cover. It may return errTooManyEmptyPages.
+func (c *Collector) scanRetired(ctx context.Context, visit func(logstore.ObjectInfo) bool) error {
+	scanContext, cancel := c.config.Scheduler.WithCancel(ctx)
+	defer cancel()
+	var emptyPageCount atomic.Int64
+	scanContext = objectstore.WithPageFunc(scanContext, func(objectCount int) {
+		if objectCount == 0 && emptyPageCount.Add(1) == maxEmptyPageCount {
+			cancel()
+		}
+	})
+	err := c.logStore.WithCopies().ScanPositions(scanContext, c.sweep.position+1, c.nextSegment*c.logStore.SegmentSize()-1, visit)
+	if err != nil && emptyPageCount.Load() >= maxEmptyPageCount {
+		return errTooManyEmptyPages
+	}
+	return err
 }

@@ -70,7 +70,7 @@ func (b *backend) ListAfter(ctx context.Context, prefix, afterKey string, limit 
 		query.FirstName = b.qualifyKey(afterKey)
 	}
 	previousName := query.FirstName
-	objects, err := storehttp.CollectPages(limit, func(token string, remainingCount int) (page storehttp.Page, err error) {
+	objects, err := storehttp.CollectPages(ctx, limit, func(token string, remainingCount int) (page storehttp.Page, err error) {
 		query.Token, query.MaxCount = token, b.Capabilities().MaxKeysPerPage
 		if remainingCount > 0 {
 			query.MaxCount = min(remainingCount, query.MaxCount-1) + 1 // One more, for FirstName itself.

@@ -2,6 +2,7 @@ package retry_test
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/objectstore/storehttp"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -23,10 +23,15 @@ type emptyPageStore struct {
 	objectstore.Store
 	scheduler scheduler.Scheduler
 	pageCount int
+	// Every hundredth request fails.
+	requestCount *int
 }
 
 func (s emptyPageStore) List(ctx context.Context, _ string, limit int) ([]objectstore.ObjectInfo, error) {
-	return storehttp.CollectPages(limit, func(token string, _ int) (page storehttp.Page, err error) {
+	return storehttp.CollectPages(ctx, limit, func(token string, _ int) (page storehttp.Page, err error) {
+		if *s.requestCount++; *s.requestCount%100 == 0 {
+			return page, errors.New("internal error")
+		}
 		if index, _ := strconv.Atoi(token); index < s.pageCount { // The first token is empty.
 			page.NextToken = strconv.Itoa(index + 1)
 		}
@@ -36,11 +41,11 @@ func (s emptyPageStore) List(ctx context.Context, _ string, limit int) ([]object
 
 func TestListingOutlastsManyEmptyPages(t *testing.T) {
 	runWithStore(t, func(ctx context.Context, store retry.Store, _ *simstore.Client) {
-		listingTime := 20 * store.Timeout
-		store.Store = emptyPageStore{store.Store, store.Scheduler, int(listingTime / emptyPageLatency)}
+		listingTime := max(20*store.Timeout, 500*emptyPageLatency)
+		store.Store = emptyPageStore{store.Store, store.Scheduler, int(listingTime / emptyPageLatency), new(int)}
 		ctx, cancel := store.Scheduler.WithTimeout(ctx, 10*listingTime)
 		defer cancel()
 		_, err := store.List(ctx, "members/", 0)
-		assert.NoError(knownbug.ExpectFailure(t, "17.1"), err)
+		assert.NoError(t, err)
 	})
 }

@@ -47,6 +47,8 @@ type Store struct {
 	CountsAnyFailure bool
 	// ExtendsTimeout gives each attempt the timeout of WithProgressTimeout, for a GET of an unknown size.
 	ExtendsTimeout bool
+
+	isListing bool
 }
 
 // Do calls attempt until it returns nil or objectstore.ErrNotFound. The key
@@ -117,6 +119,9 @@ func (s Store) limitAttempt(ctx context.Context, timeout time.Duration, isFirst 
 }
 
 func (s Store) withTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if s.isListing {
+		return s.withPageTimeout(ctx, timeout)
+	}
 	if s.ExtendsTimeout {
 		return WithProgressTimeout(ctx, s.Scheduler, timeout)
 	}
@@ -177,42 +182,4 @@ func doUntilError(ctx context.Context, key string, errFinal error, repeat func(c
 		return err
 	})
 	return cmp.Or(err, finalErr)
-}
-
-// List returns the first limit objects under prefix, or all if limit is 0.
-func (s Store) List(ctx context.Context, prefix string, limit int) (objects []objectstore.ObjectInfo, err error) {
-	err = s.Do(ctx, prefix, func(ctx context.Context) error {
-		objects, err = s.Store.List(ctx, prefix, limit)
-		return err
-	})
-	return objects, err
-}
-
-// ListAfter is List without the keys up to and including afterKey.
-func (s Store) ListAfter(ctx context.Context, prefix, afterKey string, limit int) (objects []objectstore.ObjectInfo, err error) {
-	err = s.Do(ctx, prefix, func(ctx context.Context) error {
-		objects, err = s.Store.ListAfter(ctx, prefix, afterKey, limit)
-		return err
-	})
-	return objects, err
-}
-
-// Scan visits the objects under prefix whose keys are above afterKey, in order,
-// until visit returns false. Each page has its own timeout and attempts.
-func (s Store) Scan(ctx context.Context, prefix, afterKey string, visit func(objectstore.ObjectInfo) bool) error {
-	for {
-		objects, err := s.ListAfter(ctx, prefix, afterKey, keysPerRequest)
-		if err != nil {
-			return err
-		}
-		for _, object := range objects {
-			if !visit(object) {
-				return nil
-			}
-		}
-		if len(objects) < keysPerRequest {
-			return nil
-		}
-		afterKey = objects[len(objects)-1].Key
-	}
 }

@@ -34,7 +34,7 @@ func (b *backend) listInOrder(ctx context.Context, prefix, afterKey string, limi
 	if afterKey != "" {
 		input.StartAfter = b.qualifyKey(afterKey)
 	}
-	return storehttp.CollectPages(limit, func(token string, remainingCount int) (storehttp.Page, error) {
+	return storehttp.CollectPages(ctx, limit, func(token string, remainingCount int) (storehttp.Page, error) {
 		if token != "" {
 			input.ContinuationToken = &token
 		}

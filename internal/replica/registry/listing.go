@@ -57,7 +57,7 @@ func (r *Registry) listWithLiveMembers(ctx context.Context) (objects []objectsto
 	for _, member := range r.GetLiveMembers() {
 		expectedKeys = append(expectedKeys, FormatKey(member.ID))
 	}
-	err = r.store.Do(ctx, keyPrefix, func(listCtx context.Context) error {
+	err = r.store.DoList(ctx, keyPrefix, func(listCtx context.Context) error {
 		if objects, err = r.config.Store.List(listCtx, keyPrefix, 0); err != nil {
 			return err
 		}
