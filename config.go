@@ -36,6 +36,9 @@ type Config struct {
 	MemoryMiB int64
 	// CacheMiB is the part of MemoryMiB for storage caches. Zero selects up to half.
 	CacheMiB int64
+	// MinFreeDiskPercent of the data directory's file system counts as used. It is for
+	// a supervisor that stops processes below that, as a kubelet does.
+	MinFreeDiskPercent int
 	// PutBudget limits the PUT requests per second of the whole cluster.
 	PutBudget int
 	// CheckpointInterval is the longest time between checkpoints while the log grows.
@@ -139,6 +142,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.AdvertisePeerURL, "advertise-peer-urls", c.AdvertisePeerURL, "`URL` at which other members reach this one (default: --listen-peer-urls)")
 	flags.Int64Var(&c.MemoryMiB, "memory-mib", c.MemoryMiB, "memory budget in `MiB` (default: the cgroup's limit, but at most three quarters of the machine)")
 	flags.Int64Var(&c.CacheMiB, "cache-mib", c.CacheMiB, "size of the storage caches in `MiB` (default: up to half of --memory-mib, and at most 7168)")
+	flags.IntVar(&c.MinFreeDiskPercent, "min-free-disk-percent", c.MinFreeDiskPercent, "`percent` of the file system of --data-dir that counts as used, such as a kubelet's eviction threshold")
 	flags.IntVar(&c.PutBudget, "put-budget", c.PutBudget, "PUT `requests` per second for the whole cluster; fewer cost less and add latency")
 	flags.DurationVar(&c.CheckpointInterval, "checkpoint-interval", c.CheckpointInterval, "longest time between checkpoints while the log grows")
 	flags.Int64Var(&c.CheckpointUploadRate, "checkpoint-upload-rate", c.CheckpointUploadRate, "most `bytes` per second for uploading a checkpoint, and as many for reading it back")
@@ -153,7 +157,7 @@ func (c *Config) getLogger() *slog.Logger { return cmp.Or(c.Logger, slog.Default
 
 func (c *Config) buildMemberConfig() member.Config {
 	return member.Config{
-		Version: Version(), DataDirectory: c.DataDirectory, Name: c.Name, Zone: c.Zone,
+		Version: Version(), DataDirectory: c.DataDirectory, Name: c.Name, Zone: c.Zone, MinFreeDiskPercent: c.MinFreeDiskPercent,
 		ListenPeerURL: c.ListenPeerURL, AdvertisePeerURL: c.AdvertisePeerURL,
 		MemoryMiB: c.MemoryMiB, CacheMiB: c.CacheMiB, AssumeOldMembersStopped: c.AssumeOldMembersStopped,
 		Tuning:       log.Tuning{PutBudget: c.PutBudget},

@@ -42,7 +42,7 @@ extraArgs: []
 ipFamily: IPv4
 # A member fits itself to its memory limit.
 resources:
-  requests: {cpu: "2", memory: 8Gi, ephemeral-storage: 20Gi}
+  requests: {cpu: "2", memory: 8Gi, ephemeral-storage: 10Gi}
   limits: {memory: 8Gi}
 # The source of the data directory's volume, such as `ephemeral`. The default is an emptyDir.
 dataVolume: {}

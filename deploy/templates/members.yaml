@@ -9,6 +9,11 @@ metadata:
 spec:
   {{- if not .Values.autoscaling.enabled }}
   replicas: {{ .Values.replicas }}
+  {{- else }}
+  {{- /* An upgrade that removed the field would reset it to 1. */}}
+  {{- with lookup "apps/v1" "Deployment" .Release.Namespace $name }}
+  replicas: {{ max .spec.replicas $.Values.replicas }}
+  {{- end }}
   {{- end }}
   selector:
     matchLabels: {{ $labels }}
@@ -46,6 +51,10 @@ spec:
             - --trusted-ca-file=/tls/ca.crt
             - --client-cert-auth
             - --log-format=json
+            {{- if not .Values.dataVolume }}
+            # The kubelet evicts pods with an emptyDir below that.
+            - --min-free-disk-percent=10
+            {{- end }}
             {{- range .Values.extraArgs }}
             - {{ quote . }}
             {{- end }}

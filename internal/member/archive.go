@@ -44,8 +44,8 @@ func (m *member) checkReplayResources(g *generation, byteCount int64) error {
 		return err
 	}
 	neededBytes := byteCount + getDiskReserve(int64(usage.TotalBytes), g.diskBytes.get(g.State().Store().DiskBytes))*3/2
-	if int64(usage.AvailBytes) < neededBytes {
-		return fmt.Errorf("the replay needs %d MiB of free space in the member's --data-dir, which has %d (%s)", neededBytes>>20, usage.AvailBytes>>20, remedy)
+	if availableBytes := max(m.config.getAvailableBytes(usage), 0); availableBytes < neededBytes {
+		return fmt.Errorf("the replay needs %d MiB of free space in the member's --data-dir, which has %d (%s)", neededBytes>>20, availableBytes>>20, remedy)
 	}
 	return nil
 }

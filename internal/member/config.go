@@ -37,6 +37,8 @@ type Config struct {
 	LogRetention     time.Duration
 	LeasePeriods     lease.Periods
 	API              api.Config
+
+	MinFreeDiskPercent int
 	// AssumeOldMembersStopped skips the check of the other members before the raise to command.MinServingFeatureVersion.
 	AssumeOldMembersStopped bool
 	// OnServing, unless it is nil, is called whenever the member begins to serve clients.
@@ -63,6 +65,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--memory-mib must be at least %d and at most %d, not %d", minMemoryMiB, maxSizeMiB, c.MemoryMiB)
 	case c.CacheMiB != 0 && (c.CacheMiB < minCacheMiB || c.CacheMiB > maxSizeMiB):
 		return fmt.Errorf("--cache-mib must be at least %d and at most %d, not %d", minCacheMiB, maxSizeMiB, c.CacheMiB)
+	case c.MinFreeDiskPercent < 0 || c.MinFreeDiskPercent > maxMinFreeDiskPercent:
+		return fmt.Errorf("--min-free-disk-percent must be from 0 to %d, not %d", maxMinFreeDiskPercent, c.MinFreeDiskPercent)
 	case c.Checkpoints.Interval <= 0:
 		return fmt.Errorf("--checkpoint-interval must be positive, not %v", c.Checkpoints.Interval)
 	case c.Checkpoints.UploadRate < checkpoint.MinUploadRate:

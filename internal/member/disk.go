@@ -25,6 +25,8 @@ const (
 	databaseSampleInterval = 5 * time.Second
 	// baseReserveBytes holds the flush of all memtables.
 	baseReserveBytes = 512 << 20
+	// maxMinFreeDiskPercent leaves room for the largest reserve.
+	maxMinFreeDiskPercent = 50
 
 	// The ballast file is deleted after the disk has filled. Pebble must write a
 	// manifest before it deletes the output of the flush or compaction that failed.
@@ -52,6 +54,11 @@ func getDiskReserve(diskBytes, databaseBytes int64) int64 {
 	return min(diskBytes/4, baseReserveBytes+databaseBytes/8)
 }
 
+// getAvailableBytes returns the free space above --min-free-disk-percent. It may be negative.
+func (c *Config) getAvailableBytes(usage vfs.DiskUsage) int64 {
+	return int64(usage.AvailBytes) - int64(usage.TotalBytes)/100*int64(c.MinFreeDiskPercent)
+}
+
 // runDiskMonitor assesses the disk until ctx ends.
 func (m *member) runDiskMonitor(ctx context.Context) error {
 	ticker := time.NewTicker(diskSampleInterval)
@@ -73,7 +80,7 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		if g != nil {
 			unallocatedBytes = g.GetDownloadProgress().UnallocatedBytes
 		}
-		availableBytes, reserveBytes := int64(usage.AvailBytes)-unallocatedBytes, getDiskReserve(int64(usage.TotalBytes), databaseBytes)
+		availableBytes, reserveBytes := m.config.getAvailableBytes(usage)-unallocatedBytes, getDiskReserve(int64(usage.TotalBytes), databaseBytes)
 		// A shortage ends only well above the reserve, also after a restart, so that it does not flap.
 		wasShort := m.disk.isShort.Load()
 		isShort := availableBytes < reserveBytes || (wasShort || g != nil && g.State().HasDiskAlarm()) && availableBytes < reserveBytes*5/4
@@ -109,7 +116,7 @@ func (m *member) reportNeededDiskSpace() {
 	}
 	usedBytes := int64(usage.TotalBytes-usage.AvailBytes) + m.disk.unallocatedBytes.Load()
 	m.logger.Error("the file system of --data-dir is too small; enlarge it, or move the directory",
-		"size_mib", usage.TotalBytes>>20, "needed_size_mib", (usedBytes+getDiskReserve(math.MaxInt64, usedBytes)*5/4)>>20)
+		"size_mib", usage.TotalBytes>>20, "needed_size_mib", (usedBytes+getDiskReserve(math.MaxInt64, usedBytes)*5/4)*100/int64(100-m.config.MinFreeDiskPercent)>>20)
 }
 
 // createBallast does nothing unless the disk is short. It also follows each

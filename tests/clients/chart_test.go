@@ -129,6 +129,8 @@ func TestChartInstallsAndItsContainersServe(t *testing.T) {
 	identity := authority.Issue(t, "tailrace")
 	secretFiles := []string{"/tls/ca.crt", authority.CertificateFile, "/tls/tls.crt", identity.CertificateFile, "/tls/tls.key", identity.KeyFile}
 	member, subnet := testassert.RequireOK(client.getContainer("deployment/tailrace"))(t), fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
+	require.Contains(t, member.Args, "--min-free-disk-percent=10")
+	member.Args = append(member.Args, "--min-free-disk-percent=0") // This machine's disk may be fuller.
 	var serviceAddress string
 	for index, zone := range []string{"a", "b", "c"} {
 		podIP := fmt.Sprint(subnet, index+1)
@@ -153,6 +155,15 @@ func TestChartInstallsAndItsContainersServe(t *testing.T) {
 	require.NoError(t, runHelm(slices.Concat([]string{"upgrade", "tailrace", chartDirectory}, values, []string{"--set", "store=s3://mistyped/prefix,ipFamily=IPv6"})...))
 	require.NoError(t, runHelm("rollback", "tailrace", "1"))
 	require.Empty(t, client.requireSuccess("get jobs --output name"))
+
+	// Enabling autoscaling, and upgrading under it, keep the number of pods.
+	upgrade := slices.Concat([]string{"upgrade", "tailrace", chartDirectory}, values)
+	require.NoError(t, runHelm(slices.Concat(upgrade, []string{"--set", "autoscaling.enabled=false"})...))
+	require.NoError(t, runHelm(upgrade...))
+	require.Equal(t, "3", client.requireSuccess("get deployment tailrace --output jsonpath={.spec.replicas}"))
+	client.requireSuccess("scale deployment tailrace --replicas 5")
+	require.NoError(t, runHelm(upgrade...))
+	require.Equal(t, "5", client.requireSuccess("get deployment tailrace --output jsonpath={.spec.replicas}"))
 }
 
 func TestChartRefusesBadValues(t *testing.T) {

@@ -15,13 +15,11 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/testing/protocmp"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -111,13 +109,14 @@ func checkImports(t *testing.T, executable string) {
 func TestImportReportsV2Keys(t *testing.T) {
 	t.Parallel()
 	endpoint, _ := startOlderEtcd(t, "etcd", t.TempDir(), "--enable-v2")
-	runImport := func() string {
+	runImport := func(endpoint string) string {
 		store := teststore.Start(t, teststore.Devstore)
 		output, err := testcluster.NewCommand(t, 2*time.Minute, "import", "--endpoints", endpoint, "--store", devcluster.StoreURL, "--s3-endpoint", store.Endpoint).CombinedOutput()
 		require.NoError(t, err, "%s", output)
 		return string(output)
 	}
-	require.NotContains(t, runImport(), "v2 API")
+	endpointWithoutV2, _ := startOlderEtcd(t, "etcd", t.TempDir(), "--enable-v2=false")
+	require.NotContains(t, runImport(endpointWithoutV2), "v2 API")
 	putV2Key := func(key string) {
 		request := testassert.RequireOK(http.NewRequestWithContext(t.Context(), http.MethodPut, endpoint+"/v2/keys"+key+"?value=v", nil))(t)
 		response, err := http.DefaultClient.Do(request)
@@ -126,7 +125,7 @@ func TestImportReportsV2Keys(t *testing.T) {
 		require.Equal(t, http.StatusCreated, response.StatusCode)
 	}
 	putV2Key("/_hidden/key")
-	assert.Contains(knownbug.ExpectFailure(t, "26.6"), runImport(), "v2 API")
+	require.Contains(t, runImport(endpoint), "omitting any keys of etcd's v2 API")
 	putV2Key("/network/subnet")
-	require.Contains(t, runImport(), "omitting the keys of etcd's v2 API")
+	require.Contains(t, runImport(endpoint), "omitting any keys of etcd's v2 API")
 }

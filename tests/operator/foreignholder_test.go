@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -18,5 +17,5 @@ func TestLocksShowsPlainKeyThatBlocksLock(t *testing.T) {
 	f.putKey(f.root, "/app/lock/note", "value")
 	session := testassert.RequireOK(concurrency.NewSession(f.root))(t)
 	require.ErrorIs(t, concurrency.NewMutex(session, "/app/lock").TryLock(t.Context()), concurrency.ErrLocked)
-	assert.Contains(knownbug.ExpectFailure(t, "16.10"), f.requireOutput("root", "locks", "/app/lock"), "/app/lock/note")
+	assert.Contains(t, f.requireOutput("root", "locks", "/app/lock"), "/app/lock/note")
 }
