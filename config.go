@@ -51,7 +51,7 @@ type Config struct {
 	LeaseFailoverPeriod time.Duration
 	// LeaseReconnectPeriod is how long after its start this member expires no such lease. It should exceed the clients' longest reconnect backoff.
 	LeaseReconnectPeriod time.Duration
-	// AssumeOldMembersStopped raises a cluster to feature version 4 without waiting for the members that lack it. Any that still run stop serving.
+	// AssumeOldMembersStopped raises a cluster to feature version 5 without waiting for the members that lack it. Any that still run stop serving.
 	AssumeOldMembersStopped bool
 
 	API APIConfig
@@ -149,7 +149,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.LogRetention, "log-retention", c.LogRetention, "least time that log entries are kept, and how long a silent member holds the log back")
 	flags.DurationVar(&c.LeaseFailoverPeriod, "lease-failover-period", c.LeaseFailoverPeriod, "time beyond its TTL before this member expires a lease that another member renewed last")
 	flags.DurationVar(&c.LeaseReconnectPeriod, "lease-reconnect-period", c.LeaseReconnectPeriod, "time after its start in which this member expires only leases that it renewed; should exceed the clients' reconnect backoff")
-	flags.BoolVar(&c.AssumeOldMembersStopped, "assume-old-members-stopped", c.AssumeOldMembersStopped, "raise a cluster to feature version 4 without waiting for the members that lack it; any that still run stop serving")
+	flags.BoolVar(&c.AssumeOldMembersStopped, "assume-old-members-stopped", c.AssumeOldMembersStopped, "raise a cluster to feature version 5 without waiting for the members that lack it; any that still run stop serving")
 	(*api.Config)(&c.API).AddFlags(flags)
 }
 

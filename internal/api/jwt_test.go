@@ -54,7 +54,7 @@ func TestLaggingMemberAcceptsJWTIssuedAfterPasswordChange(t *testing.T) {
 			concurrencypb.Lock_Lock_FullMethodName: &concurrencypb.LockRequest{Name: testKey, Lease: 1},
 		} {
 			f := startAccessFixture(t, featureVersion)
-			token := f.signJWT(jwt.MapClaims{"revision": f.backend.machine.Auth().Revision() + 1})
+			token := f.signJWT(jwt.MapClaims{"revision": f.backend.machine.Auth().Revision() + 1, "iat": time.Now().Unix()})
 			f.backend.commitElsewhere(newPasswordChange())
 			assert.NoError(t, f.callWithToken(t, token, method, request), "%s at feature version %d", method, featureVersion)
 		}
@@ -114,6 +114,6 @@ func TestTimeCorrectionAdmitsNewJWT(t *testing.T) {
 	f.applyWithStoreOffset(time.Hour, newPasswordChange())
 	f.applyWithStoreOffset(0, command.Command{DeletionStep: &command.DeletionStep{}})
 	requireAccessDenied(t, f.putWithToken(t, oldToken))
-	assert.NoError(t, f.putWithToken(t, f.signJWT(jwt.MapClaims{"revision": f.backend.machine.Auth().Revision()})))
+	assert.NoError(t, f.putWithToken(t, f.signJWT(jwt.MapClaims{"revision": f.backend.machine.Auth().Revision(), "iat": time.Now().Unix()})))
 	assert.NoError(t, f.putWithToken(t, f.signJWT(jwt.MapClaims{"iat": time.Now().Add(2 * time.Second).Unix()})))
 }

@@ -78,7 +78,7 @@ func (g *guardedStream) recheckAccess(current *auth.State) {
 	if g.checked == nil || g.checked == current {
 		return
 	}
-	if !current.RetainsReadAccess(g.checked, g.identity) {
+	if !g.server.state.RetainsReadAccess(g.checked, current, g.identity) {
 		g.err = errAccessReduced
 	}
 	g.checked = current

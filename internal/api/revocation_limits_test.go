@@ -89,5 +89,5 @@ func TestRevokedJWTWithConstantRevisionStaysRevoked(t *testing.T) {
 	f.applyAsRoot(newPasswordChange())
 	f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: auth.RoleAdd, Role: "unrelated"}})
 	requireAccessDenied(t, f.putWithToken(t, dated))
-	assert.Error(knownbug.ExpectFailure(t, "5.11"), f.putWithToken(t, undated))
+	requireAccessDenied(t, f.putWithToken(t, undated))
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -41,11 +40,7 @@ func TestWatchDeliversNoWriteBetweenRevocationAndGrant(t *testing.T) {
 				commands[index].Identity = commandtest.Root
 			}
 			require.NoError(t, testassert.RequireOK(f.backend.applyCommands(commands...))(t).Err)
-			var target assert.TestingT = t
-			if test.expected != nil {
-				target = knownbug.ExpectFailure(t, "5.14")
-			}
-			assert.ErrorIs(target, getError(stream.Recv()), test.expected)
+			assert.ErrorIs(t, getError(stream.Recv()), test.expected)
 		})
 	}
 }
@@ -68,4 +63,16 @@ func TestWatchSurvivesGrantAfterUnrelatedRevocation(t *testing.T) {
 			require.Len(t, testassert.RequireOK(stream.Recv())(t).Events, 1)
 		})
 	}
+}
+
+func TestWatchSurvivesRevocationAndGrantWithoutWrite(t *testing.T) {
+	f := startFixture(t)
+	f.enableAuth(t)
+	stream := f.openWatch(withMetadata(t, "token", f.issueToken(t, "alice")))
+	f.applyAsRoot(newPutCommand("other", "value"))
+	for _, kind := range []auth.OperationKind{auth.UserRevokeRole, auth.UserGrantRole} {
+		f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: kind, User: "alice", Role: "alice"}})
+	}
+	f.applyAsRoot(newPutCommand("alice/key", "value"))
+	require.Len(t, testassert.RequireOK(stream.Recv())(t).Events, 1)
 }

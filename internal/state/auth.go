@@ -72,6 +72,7 @@ func (a *applier) setAuth(next *auth.State) {
 	if keyID := a.auth.GetTokenKeyID(); keyID != next.GetTokenKeyID() {
 		a.lastRotation = tokenKeyRotation{replacedKeyID: keyID, revision: a.batch.Stats().Revision}
 	}
+	a.pastAuth.record(a.auth, a.batch.Stats().Revision)
 	a.auth = next
 }
 

@@ -57,6 +57,8 @@ type snapshot struct {
 	checkpointAges checkpointAges
 	dateReturn     dateReturn
 
+	pastAuth authHistory
+
 	compactionRequest   compactionRequest
 	isMeasuringPrefixes bool
 	hasRetryHolds       bool

@@ -1,13 +1,15 @@
 # 17.1 Azure's empty pages stop listings
 
-Status: open. Found by an independent model's check of 0.4. No real account was used.
+Status: fixed. Found by an independent model's check of 0.4. No real account was used.
 
 **Symptom.** With soft delete, a listing returns many empty pages. At 200 ms a page, truncation stops, and a member may not start.
 
-**Cause.** All pages share one timeout, which grows at most 16-fold, and a retry starts over. The sweep also lists from position 0.
+**Cause.** All pages shared one timeout, which grows at most 16-fold, and a retry started over. The sweep also listed from position 0, and truncation waited for it.
 
-**Why it is open.** A cursor must belong to one retried call, because truncation relies on a listing that began after the call. The sweep needs a start position too. No fix was tried.
+**Fix.** Each page restarts the timeout of its listing, and a failed page after the first is requested once more. A pass of the sweep ends after 32 empty pages, and the next one covers the newest 16,000 retired positions.
 
-**Workaround.** Turn off soft delete. `init` [says so](17.2-denied-check-is-unreported.md).
+**Rejected.** A cursor that outlives an attempt: the listing would then begin before its attempt, on which the correction of the store's clock relies. Ending a listing early without an error: callers would take the rest for absent.
 
-**Tests.** The expected failure is `TestListingOutlastsManyEmptyPages` in `internal/objectstore/retry`. Cases `clouds/azure-empty-pages-*`.
+**Cost.** A page that hangs still restarts its listing. While soft delete is on, a listing of `members/` stays slow, and an object that a late PUT leaves below the newest 16,000 retired positions stays too. So `init` [still advises](17.2-denied-check-is-unreported.md) turning it off.
+
+**Tests.** `TestListingOutlastsManyEmptyPages` in `internal/objectstore/retry`, `TestSweepSkipsSoftDeletedEntries` in `internal/log/retention`. Cases `clouds/azure-empty-pages-*`.

@@ -1,6 +1,6 @@
 # 17.7 The console shows old or false data as current
 
-Status: mostly fixed. Found by an independent model's check of 0.4.
+Status: fixed. Found by an independent model's check of 0.4.
 
 **Cause.** Only the overview refreshed, with a timeout of 30 s, and no view had a date.
 
@@ -12,7 +12,8 @@ Status: mostly fixed. Found by an independent model's check of 0.4.
 | The text `\xff` equals the byte | A backslash that looks like an escape is escaped |
 | A page that was loaded in an outage stays empty | It tries again |
 | An expired token gives a bare form; TTLs look exact | A reason; "at least" |
+| Back leaves an open key's view, and a new login forgets the key | An open key has its own entry in the browser's history. The entry holds only a random number. |
+| A restarted member shows a lag of the whole log | By reading, its record has position 0 until its database is open. The column is empty then; no test covers that. |
+| The operator grant alone lists no keys | By design; monitoring.md says so |
 
-**Open.** Back on an open key leaves Keys, and a new login forgets the key. The operator grant alone lists no keys. A member that has just restarted can show a lag that is far too high; that was not investigated.
-
-**Tests.** `TestConsoleInChromium` in `tests/clients`, which pauses a member. One of its tests is the expected failure for Back.
+**Tests.** `TestConsoleInChromium` in `tests/clients`, which pauses a member.

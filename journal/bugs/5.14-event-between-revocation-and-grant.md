@@ -1,6 +1,6 @@
 # 5.14 A watch delivered a write made between a revocation and a new grant
 
-Status: open; an attempt failed
+Status: fixed, up to 64 changes between two responses
 
 ## Found by
 
@@ -16,17 +16,20 @@ Before each response, the stream compares only the auth state of its last check 
 
 ## Fix
 
-None. The stream delivers the write only while its user may read the key. A grant covers the history, as in etcd, so a new watch can read that write too.
+The state machine keeps the last 64 replaced auth states under which a key changed, in memory only. A stream checks its own caller against those since its last check, so no other user's change ends it, nor a revocation and grant without a write between them.
+A chain of all states was rejected, because an idle stream would keep it growing.
 
-The attempt kept, in memory, the cluster's last revocation that a grant had followed. A stream ended if that was newer than its last check, and its user had changed or one of its roles might have lost a permission. It was undone after the check below.
+Beyond that bound, the stream delivers the write only while its user may read the key. A grant covers the history, as in etcd, so a new watch can read that write too.
+
+An earlier attempt kept, in memory, the cluster's last revocation that a grant had followed. A stream ended if that was newer than its last check, and its user had changed or one of its roles might have lost a permission. It was undone after the check below.
 
 ## Cost
 
-None.
+Up to 64 comparisons for a stream's first response after changes of users or roles.
 
 ## Test
 
-`TestWatchDeliversNoWriteBetweenRevocationAndGrant` in `internal/api` is the expected failure.
+`TestWatchDeliversNoWriteBetweenRevocationAndGrant` in `internal/api` shows it, and `TestWatchSurvivesRevocationAndGrantWithoutWrite` the exception.
 
 ## Independent check
 

@@ -7,16 +7,19 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
-func TestLongPasswordFailsAsInEtcd(t *testing.T) {
+func TestLongPasswordIsInvalidArgument(t *testing.T) {
 	t.Parallel()
-	addUser := func(endpoint string) string {
+	addUser := func(endpoint string) *status.Status {
 		_, err := pb.NewAuthClient(dial(t, endpoint)).UserAdd(t.Context(), &pb.AuthUserAddRequest{Name: "user", Password: strings.Repeat("p", 73)})
 		require.Error(t, err)
-		return err.Error()
+		return status.Convert(err)
 	}
-	assert.Equal(knownbug.ExpectFailure(t, "16.11"), addUser(startEtcd(t)), addUser(startTailrace(t).Endpoints()[0]))
+	etcdStatus, tailraceStatus := addUser(startEtcd(t)), addUser(startTailrace(t).Endpoints()[0])
+	assert.Equal(t, codes.Unknown, etcdStatus.Code())
+	assert.Equal(t, codes.InvalidArgument, tailraceStatus.Code())
+	assert.Contains(t, tailraceStatus.Message(), etcdStatus.Message())
 }

@@ -20,7 +20,7 @@ interface Change {
 }
 
 interface MemberStatus {
-  name: string; zone: string; version: string; state: string; lag: number; call_latency_seconds: number; slow_reason?: string;
+  name: string; zone: string; version: string; state: string; applied_position: number; lag: number; call_latency_seconds: number; slow_reason?: string;
   statistics?: Record<string, number>;
   download?: { local_bytes: number; total_bytes: number; remaining_seconds: number };
 }

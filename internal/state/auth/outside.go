@@ -34,7 +34,7 @@ func (s *State) VerifyOutsideClaims(claims OutsideClaims) (Identity, error) {
 	}
 	credentialTime := time.UnixMilli(max(account.credentialDate, account.disputedDate))
 	// This applies beside a revision too, which may be a constant that the cluster has reached since the token's issue.
-	isCurrent := claims.IssuedAt.IsZero() || claims.IssuedAt.After(credentialTime.Add(-userCreationMargin))
+	isCurrent := claims.IssuedAt.IsZero() && !account.isPasswordChanged || claims.IssuedAt.After(credentialTime.Add(-userCreationMargin))
 	switch {
 	// Revision 1 precedes every user. It and a future revision are constants of an issuer that does not follow the cluster.
 	case claims.Revision > 1 && claims.Revision <= s.revision:

@@ -149,14 +149,26 @@ test('a chart has a gap where it has no samples', async t => {
   assert.equal(lineCount, 2);
 });
 
-test('known issue 17.7 still shows: Back on an open key leaves Keys', async t => {
+test('Back returns from a key to its list, and a new login keeps the key', async t => {
   const { page, openView, expectText } = await openConsole(t, 'root');
   await openView('Locks');
   await openView('Keys', '/app/many/000');
   await page.getByRole('button', { name: 'Show the history of exactly this key' }).click();
   await expectText(/Back to the list/);
   await page.goBack();
-  assert.equal(new URL(page.url()).hash, '#Locks', 'if this is fixed, expect #Keys, and remove the entry in the manual');
+  await expectText(/1 keys/);
+  assert.equal(new URL(page.url()).hash, '#Keys');
+  await page.goForward();
+  await expectText(/Back to the list.*\/app\/many\/000.*The value of revision/);
+  await page.route('**/kv/range', route => route.fulfill({ status: 401, json: { error: 'failed', message: 'invalid auth token' } }), { times: 1 });
+  await page.getByRole('button', { name: 'Show', exact: true }).last().click();
+  await expectText(/The login has expired/);
+  await page.getByLabel('User').fill('root');
+  await page.getByLabel('Password').fill(PASSWORD);
+  await page.keyboard.press('Enter');
+  await expectText(/Back to the list.*\/app\/many\/000.*The value of revision/);
+  await page.getByRole('button', { name: 'Back to the list' }).click();
+  await expectText(/1 keys/);
 });
 
 test('no two keys have one name', () => {

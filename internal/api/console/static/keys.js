@@ -77,12 +77,35 @@ function createKeyDetail(key) {
   })];
 }
 
-/** @param {string} prefix */
-function createKeyList(prefix) {
+/**
+ * The state of a history entry selects the function that shows it again. Browsers store that state, so it holds no key.
+ * @type {Map<unknown, () => Node>}
+ */
+const restorers = new Map();
+
+/** @param {() => Node} restoreView */
+function createHistoryState(restoreView) {
+  const state = Math.random();
+  restorers.set(state, restoreView);
+  return state;
+}
+
+/**
+ * @param {string} prefix
+ * @param {() => Node} getView returns the view that contains the list
+ */
+function createKeyList(prefix, getView) {
   const range = buildPrefixRange(prefix), container = createElement('div', {});
   /** @type {(key: Base64) => void} */
-  const showKey = key => container.replaceChildren(
-    createElement('button', { className: 'link', onclick: () => container.replaceChildren(...list) }, '← Back to the list'), ...createKeyDetail(key));
+  const showKey = key => {
+    const restoreKey = () => {
+      container.replaceChildren(createElement('button', { className: 'link', onclick: () => history.back() }, '← Back to the list'), ...createKeyDetail(key));
+      return getView();
+    };
+    history.replaceState(createHistoryState(() => { container.replaceChildren(...list); return getView(); }), '');
+    history.pushState(createHistoryState(restoreKey), '');
+    restoreKey();
+  };
   /** @type {(key: Base64, label: Node | string) => Node} */
   const createKeyLink = (key, label) => createElement('button', { className: 'link', onclick: () => showKey(key) }, label);
   const pager = createPager(async firstKey => {
@@ -100,5 +123,10 @@ function createKeyList(prefix) {
 }
 
 export function createKeyView() {
-  return createQuery('Prefix', createPrefixField(), async prefix => [createKeyList(encodeText(prefix))]);
+  /** @type {Node} */
+  const view = restorers.get(history.state)?.() ?? createQuery('Prefix', createPrefixField(), async prefix => {
+    restorers.clear(); // They would show the list that this one replaces.
+    return [createKeyList(encodeText(prefix), () => view)];
+  });
+  return view;
 }

@@ -56,7 +56,7 @@ async function monitorMember() {
 
 warning.hidden = true;
 document.body.append(createElement('header', {}, createElement('h1', {}, 'Tailrace'), navigation, warning, account), content);
-window.addEventListener('hashchange', showView);
+window.addEventListener('popstate', showView);
 window.addEventListener('loginrequired', () => showContent(content, loadLoginForm()));
 showView();
 monitorMember();

@@ -37,10 +37,11 @@ function createMemberTable({ members, missing_links: missingLinks = [] }) {
     const missing = missingLinks.filter(link => link.from === member.name).map(link => escapeText(link.to));
     const links = missing.length > 0 ? createElement('span', { className: 'bad' }, `not to ${missing.join(', ')}`) : 'none missing';
     const latency = member.call_latency_seconds ? `${formatNumber(member.call_latency_seconds * 1000)} ms` : '';
+    const lag = member.applied_position ? formatNumber(member.lag) : ''; // A member has no position before it opens its database.
     const activity = [isFollower ? 'follower' : 'core', links, latency, formatNumber(connectionCount), formatNumber(watchCount)];
     return [
       escapeText(member.zone), escapeText(member.name), createElement('span', { className: member.state === 'serving' ? 'good' : 'bad' }, member.state),
-      ...isRunning(member) ? activity : activity.map(() => ''), formatNumber(member.lag), member.version, describeProgress(member),
+      ...isRunning(member) ? activity : activity.map(() => ''), lag, member.version, describeProgress(member),
     ];
   });
   return createTable(['Zone', 'Member', 'State', 'Role', 'Links', '#Latency', '#Connections', '#Watches', '#Lag', 'Version', 'Notes'], rows);
