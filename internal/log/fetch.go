@@ -197,9 +197,7 @@ func (p *protocol) sendFetch(s *slot, request fetchRequest) {
 	request.Fetch = p.checker.BeginFetch(s.position, s.isOccupied || s.position <= p.occupiedThrough)
 	request.isBeyondFrontier = s.position > p.frontier
 	if request.isPrefixOnly = request.isPrefixOnly || !request.IsExpected && !p.mayDownloadSpeculatively(s); !request.isPrefixOnly {
-		if !s.isOpen {
-			p.abandonSlowHedges(s)
-		}
+		p.abandonSlowHedges(s)
 		s.downloads = append(s.downloads, download{sentAt: request.SentAt})
 	}
 	p.health.observeRequest(p.now)
@@ -248,8 +246,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 	if !result.isUncounted {
 		s.fetches.inFlightCount--
 	}
+	p.tailReader.replay.observeRate(result, s.position == p.committed+1)
 	if !s.isOpen {
-		p.tailReader.replay.observeResult(result, s.position == p.committed+1)
+		p.tailReader.replay.observeResult(result)
 	} else if result.err == nil {
 		p.barriers.observeFoundEntry(s.openedAt)
 		if result.isEarlyRead {

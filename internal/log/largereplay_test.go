@@ -172,8 +172,8 @@ func TestFinishedSlowDownloadDoesNotPreventHedge(t *testing.T) {
 	p := &protocol{}
 	p.now, p.slots = 10*time.Second, map[uint64]*slot{}
 	body := make([]byte, 50000)
-	p.tailReader.replay.observeResult(fetchResult{body: body, latency: 20 * time.Millisecond}, true)
-	p.tailReader.replay.observeResult(fetchResult{body: body, latency: 10 * time.Second}, false)
+	p.tailReader.replay.observeRate(fetchResult{body: body, latency: 20 * time.Millisecond}, true)
+	p.tailReader.replay.observeRate(fetchResult{body: body, latency: 10 * time.Second}, false)
 	p.slots[1] = &slot{position: 1, downloads: downloads{{receivedAt: p.now, receivedBytes: 50000, totalBytes: 500000}}}
 	require.False(t, p.isReceiving(p.slots[1]))
 }

@@ -104,7 +104,7 @@ func newProtocol(config Config, source rand.Source, intake *intake, incarnation 
 	p.group = newGroup(&p.stepContext, Peer{ID: config.MemberID, Zone: config.Zone}, tuning.CoreSize)
 	p.budget = budget{stepContext: &p.stepContext}
 	p.writes = newWriteProgress(&p.stepContext, &p.health)
-	p.relay = relay{stepContext: &p.stepContext, window: &p.window, checker: p.checker, health: &p.health, clusterID: p.clusterID, lastRequestAt: distantPast}
+	p.relay = relay{stepContext: &p.stepContext, window: &p.window, checker: p.checker, health: &p.health, clusterID: p.clusterID, isReceiving: p.isReceiving, lastRequestAt: distantPast}
 	p.barriers = barriers{
 		stepContext: &p.stepContext, host: p, window: &p.window, checker: p.checker, health: &p.health, group: p.group, intake: intake,
 		lastEvidenceAt: distantPast, pacedUntil: distantPast,

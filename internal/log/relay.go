@@ -24,6 +24,8 @@ type relay struct {
 	checker   *integrity.Checker
 	health    *storeHealth
 	clusterID uint64
+	// isReceiving is protocol.isReceiving.
+	isReceiving func(*slot) bool
 
 	// entries end at the committed position, with no gap.
 	entries   []logformat.Entry
@@ -49,7 +51,9 @@ func (r *relay) requestEntries(peerID, peerCommitted uint64, isParent bool) {
 	isBlocked := next != nil && next.entry == nil && next.fetches.count >= relayFetchCount && next.fetches.inFlightCount == 0 &&
 		(!next.awaitsMessages || next.fetches.lastSentAt >= next.fetchAt)
 	isBlocked = isBlocked || isParent && next != nil && next.entry == nil && next.awaitsRelay
-	if !isBlocked && !r.health.isFailing(r.now) && !r.checker.IsNextEntryMissing() || r.now < r.lastRequestAt+relayRequestInterval {
+	// Slow downloads leave all requests unanswered too, and the peer's copy would share their link.
+	isFailing := r.health.isFailing(r.now) && (next == nil || !r.isReceiving(next))
+	if !isBlocked && !isFailing && !r.checker.IsNextEntryMissing() || r.now < r.lastRequestAt+relayRequestInterval {
 		return
 	}
 	var request entryRequest

@@ -37,17 +37,20 @@ type replayWindow struct {
 	slowUntil time.Duration
 }
 
-func (w *replayWindow) observeResult(result fetchResult, isBlocking bool) {
-	isLarge := len(result.body) >= flow.BulkBytes
-	if isLarge {
+// observeRate takes the response to any GET of an undecided position.
+func (w *replayWindow) observeRate(result fetchResult, isBlocking bool) {
+	if len(result.body) >= flow.BulkBytes {
 		w.bytesPerSecond = float64(len(result.body)) / result.latency.Seconds()
 		if isBlocking {
 			w.peakBytesPerSecond /= 2
 		}
 		w.peakBytesPerSecond = max(w.peakBytesPerSecond, w.bytesPerSecond)
 	}
+}
+
+func (w *replayWindow) observeResult(result fetchResult) {
 	switch {
-	case errors.Is(result.err, context.DeadlineExceeded), isLarge && result.latency > requestTimeout:
+	case errors.Is(result.err, context.DeadlineExceeded), len(result.body) >= flow.BulkBytes && result.latency > requestTimeout:
 		w.size = max(w.size/2, minReplayWindow)
 	case result.err != nil, result.latency > requestTimeout: // The process was paused.
 	case result.isPrefixOnly && result.SentAt < w.slowUntil:
@@ -92,11 +95,9 @@ func (p *protocol) isHeldByReplayWindow(s *slot) bool {
 	switch {
 	case s.isOccupied && p.tailReader.turn.isSuspended:
 		return true
-	case s.isOpen:
-		return false
 	case p.isReceiving(s):
 		return true
-	case !s.isOccupied:
+	case s.isOpen, !s.isOccupied:
 		return false
 	case s.fetches.inFlightCount == 0:
 		return s.position > p.committed+w.size

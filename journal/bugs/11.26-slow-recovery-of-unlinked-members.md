@@ -14,5 +14,14 @@ That makes it a case of 1.27, and not of flow control. No fix was tried.
 
 The distant region's 11-22 s were not measured again.
 
-**Seed 2000000016** fails since the changes to flow control, and passed at c5836f34: 5 s after a burst, the write p90 is 1.1 s instead of 89 ms. It was not traced, so other draws may explain it.
-The four planted bugs `flow-*` are reported on this seed, so **their detection proves nothing until it passes**.
+## A follower received the entries that it had missed several times (fixed)
+
+Seed 2000000016 had a write p90 of 1.1 s, instead of 89 ms, 5 s after a burst. The parent had dropped batches at its full link, so the follower downloaded entries of 400 KB at 10 Mbit/s.
+
+| Cause | Fix |
+|---|---|
+| Only a replay's downloads were exempt from hedges while their bytes arrived. A position that the group had raced for got a further GET after each backoff. | Both follow the same rule, and both measure the link's rate. |
+| Three downloads that share a link leave all requests unanswered for 300 ms. The follower took that for a failing store, and asked its parent for the same entries. | It does not ask for that reason while the next entry arrives. |
+
+In `TestFollowerReceivesMissedEntriesAboutOnce`, the link carried 1.5-1.8 copies before, and 1.2-1.4 after.
+The four planted bugs `flow-*` had been reported on that seed, which proved nothing. `mutate` now counts a seed only if it passes without the bug.
