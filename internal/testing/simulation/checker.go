@@ -119,6 +119,10 @@ func (c *checker) checkApplied(g *generation, entries []state.Entry, applied sta
 	}
 	var events []keyVersion
 	for _, event := range applied.Events {
+		if event.IsGap {
+			events = append(events, c.readGapEvents(g, entries[0].Position, event.Kv.ModRevision)...)
+			continue
+		}
 		if event.RangeEnd != nil {
 			events = append(events, c.expandRangeEvent(g, event)...)
 			continue
@@ -141,6 +145,30 @@ func (c *checker) checkApplied(g *generation, entries []state.Entry, applied sta
 	for index, entry := range entries {
 		c.checkHash(g, entry.Position, applied.Hashes[index])
 	}
+}
+
+// readGapEvents reads the events from firstPosition through lastRevision as a watch does after a gap
+// event. If the history is compacted, damaged or not yet downloaded, it returns the expected ones.
+func (c *checker) readGapEvents(g *generation, firstPosition uint64, lastRevision int64) (events []keyVersion) {
+	reference := c.simulatedCluster.oracle.reference
+	if firstPosition > reference.getPosition() || lastRevision >= int64(len(reference.changes)) {
+		return nil // checkRevision reports it.
+	}
+	c.simulatedCluster.recorder.addCount("apply: gap event", 1)
+	query := mvcc.EventQuery{Key: []byte{0}, End: []byte{0}, FromRevision: reference.revisions[firstPosition-1] + 1, ToRevision: lastRevision, ReportsRemoteValues: true}
+	for query.FromRevision <= lastRevision {
+		result, err := g.State().Store().ReadEvents(query)
+		if errors.Is(err, mvcc.ErrCompacted) || errors.Is(err, mvcc.ErrStorage) || errors.As(err, new(*mvcc.RemoteValuesError)) {
+			return append(events, slices.Concat(reference.changes[query.FromRevision:lastRevision+1]...)...)
+		} else if err != nil {
+			return events
+		}
+		for _, event := range result.Events {
+			events = append(events, convertKeyValue(event.Kv))
+		}
+		query.FromRevision = result.NextRevision
+	}
+	return events
 }
 
 // expandRangeEvent lists the DELETE events of a deferred deletion. If the same
