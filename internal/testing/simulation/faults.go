@@ -38,6 +38,7 @@ func listFaults() []fault {
 		{name: "clean stop", isExclusive: true, inject: injectRestart(stopCleanly)},
 		{name: "pause", isExclusive: true, canOutlastLog: true, inject: injectPause},
 		{name: "pause during a start", isExclusive: true, canOutlastLog: true, inject: injectPauseDuringStart},
+		{name: "pause during a grant", isExclusive: true, inject: injectPauseDuringGrant},
 		{name: "replacement of a paused member", isExclusive: true, canOutlastLog: true, inject: injectReplacement},
 		{name: "clone of a running member", isExclusive: true, canOutlastLog: true, inject: injectClone},
 		{name: "wipe of all members", inject: injectTotalWipe},

@@ -145,6 +145,20 @@ func (w *simulatedCluster) setWriteOutcomes(outcome *simstore.Outcome) {
 	}
 }
 
+// injectPauseDuringGrant aims at the time between the commit of a grant and its response. The pause outlasts
+// the failover period, so the other members expire the lease less than its TTL after that response.
+func injectPauseDuringGrant(w *simulatedCluster, target *member, _ func()) {
+	const ttlSeconds = 10
+	c, grant := newClient(w, -3), command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: w.newOperationID(), TTL: ttlSeconds}}
+	c.nameOperation(&grant)
+	ctx, cancel := w.WithTimeout(context.Background(), w.DrawDuration(0, 2*w.scenario.MedianLatency))
+	defer cancel()
+	target.process.call(ctx, c.newWrite(grant))
+	injectPause(w, target, func() {
+		_ = w.Sleep(context.Background(), w.scenario.LeasePeriods.Failover+w.DrawDuration(time.Second, 4*time.Second)) // The context never ends.
+	})
+}
+
 // grantLease returns 0 if ctx ends first.
 func (c *client) grantLease(ctx context.Context, ttl time.Duration) int64 {
 	for ctx.Err() == nil {

@@ -1,6 +1,7 @@
 // Command mutate shows that the simulation's checkers can fail. It compiles the
 // simulation once for each deliberate bug, through a build overlay that leaves
-// the source tree untouched, and requires a checker to report each one.
+// the source tree untouched, and requires a checker to report each one, on a
+// seed that passes without the bug.
 //
 // Run it from the root of the module.
 package main
@@ -15,23 +16,26 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/nilvane/tailrace/internal/testing/simulation"
 )
 
 const (
 	simulatePackage = "./internal/testing/simulation/simulate"
-	// maxFailedSeeds bounds the search for the expected property after another one has failed.
+	// maxFailedSeeds bounds the search after errUnrelatedFailure.
 	maxFailedSeeds = 10
 	// workersPerBuild sets how many bugs are tested at once. A build mostly uses one core.
 	workersPerBuild = 10
 )
 
 var (
-	failurePattern   = regexp.MustCompile(`(?m)^FAIL (.*)`)
-	errOtherProperty = errors.New("violation of another property")
+	failurePattern      = regexp.MustCompile(`(?m)^FAIL (seed (\d+).*)`)
+	errUnrelatedFailure = errors.New("no failed seed shows the bug")
 )
 
 func main() {
@@ -77,31 +81,45 @@ func detectBug(injected bug, seedCount, workerCount int) (string, error) {
 		return "", err
 	}
 	violation, err := findViolation(overlayPath, injected, seedCount, workerCount, 1)
-	if errors.Is(err, errOtherProperty) {
+	if errors.Is(err, errUnrelatedFailure) {
 		// A seed ends at its first violation, so another checker can precede the expected one.
 		return findViolation(overlayPath, injected, seedCount, workerCount, maxFailedSeeds)
 	}
 	return violation, err
 }
 
-// findViolation runs seeds until maxFailures have failed, and requires one of them to violate the expected properties.
+// findViolation runs seeds until maxFailures have failed, and requires one of them to show injected.
 func findViolation(overlayPath string, injected bug, seedCount, workerCount, maxFailures int) (string, error) {
 	output, err := exec.Command("go", "run", "-overlay", overlayPath, simulatePackage, "-mistake="+requiredMistakes[injected.name],
 		fmt.Sprint("-first-seed=", injected.getFirstSeed()), fmt.Sprint("-max-failures=", maxFailures), fmt.Sprint("-seeds=", seedCount), fmt.Sprint("-workers=", workerCount)).CombinedOutput()
 	if err == nil {
 		return "", fmt.Errorf("%d seeds passed", seedCount)
 	}
-	expected := regexp.MustCompile("violation of (" + injected.expectedProperties + ")")
-	failures := failurePattern.FindAllSubmatch(output, -1)
+	failures := failurePattern.FindAllStringSubmatch(string(output), -1)
+	if len(failures) == 0 {
+		return "", fmt.Errorf("%w\n%s", err, output)
+	}
+	return selectViolation(failures, injected.expectedProperties, func(seed uint64) error { return simulation.RunSeed(seed, nil).Err })
+}
+
+// selectViolation returns the first of the matches of failurePattern that violates expectedProperties, and whose seed passes runWithoutBug.
+func selectViolation(failures [][]string, expectedProperties string, runWithoutBug func(seed uint64) error) (string, error) {
+	expected := regexp.MustCompile("violation of (" + expectedProperties + ")")
+	reason := fmt.Errorf("expected %s, got %s", expectedProperties, failures[0][1])
 	for _, failure := range failures {
-		if expected.Match(failure[1]) {
-			return string(failure[1]), nil
+		if !expected.MatchString(failure[1]) {
+			continue
 		}
+		seed, err := strconv.ParseUint(failure[2], 10, 64)
+		if err != nil {
+			return "", err
+		}
+		if err = runWithoutBug(seed); err == nil {
+			return failure[1], nil
+		}
+		reason = fmt.Errorf("also without the bug: %w", err)
 	}
-	if len(failures) > 0 {
-		return "", fmt.Errorf("%w: expected %s, got %s", errOtherProperty, injected.expectedProperties, failures[0][1])
-	}
-	return "", fmt.Errorf("%w\n%s", err, output)
+	return "", fmt.Errorf("%w: %w", errUnrelatedFailure, reason)
 }
 
 // writeOverlay writes the changed sources to directory, and returns the argument of -overlay.
