@@ -11,8 +11,12 @@ import (
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
-// maxClientPrefetchKeys bounds PrefetchRange. The read fetches ahead by itself from there.
-const maxClientPrefetchKeys = 256
+const (
+	// maxClientPrefetchKeys bounds the prefetch for one request of a client. A range fetches ahead by itself from there.
+	maxClientPrefetchKeys = 256
+	// maxOperationPrefetchBytes is high, because no operation of a transaction fetches ahead for the next one.
+	maxOperationPrefetchBytes = 32 << 20
+)
 
 // PrefetchValues starts to fetch the values that a partial database needs to apply commands.
 // It does not wait for them. needsResults is Batch.NeedsResults.
@@ -33,6 +37,16 @@ func (m *Machine) PrefetchRange(identity auth.Identity, request *pb.RangeRequest
 		p.identity, p.needsResponse, p.responseWork = identity, true, work{keys: maxClientPrefetchKeys, bytes: maxStoredResponseBytes}
 		p.prefetchRange(request)
 	}).StartFetches(mvcc.FetchForClient)
+}
+
+// prefetchOperations starts to fetch the values of a client's operations, which would otherwise each wait for their own.
+func (m *Machine) prefetchOperations(view *mvcc.View, identity auth.Identity, operations ...*pb.RequestOp) {
+	p := valuePrefetcher{
+		view: view, permissions: m.Auth(), identity: identity, needsResponse: true,
+		responseWork: work{keys: maxClientPrefetchKeys, bytes: maxOperationPrefetchBytes}, compareWork: work{keys: maxClientPrefetchKeys, bytes: maxStoredResponseBytes},
+	}
+	p.prefetchBranch(operations)
+	p.list.StartFetches(mvcc.FetchForClient)
 }
 
 func (m *Machine) listValues(add func(*valuePrefetcher)) *mvcc.FetchList {

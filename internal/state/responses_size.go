@@ -84,6 +84,9 @@ func (m *Machine) executeOnView(ctx context.Context, c *command.Command, maxByte
 	var operations []*pb.RequestOp
 	err = q.visitChosenOperations(newRootOperation(c), func(key, end []byte) error { return permissions.CheckRead(c.Identity, key, end) },
 		func(operation *pb.RequestOp) { operations = append(operations, operation) })
+	if err == nil && m.store.IsPartial() {
+		m.prefetchOperations(view, c.Identity, operations...)
+	}
 	changes := &overlay{Reader: q.reader, baseRevision: view.Stats().Revision}
 	q.reader = changes
 	for index := 0; index < len(operations) && err == nil && q.budget.examine(lookupCost); index++ {

@@ -394,6 +394,17 @@ func TestUnavailableValueInLogDelaysNoUnrelatedWrite(t *testing.T) {
 }
 
 func TestReadsOfWriteFetchTheirValuesInParallel(t *testing.T) {
+	requireParallelFetches(t, []clientv3.Op{clientv3.OpPut("written", "")})
+}
+
+func TestRangesOfWriteFetchTheirValuesInParallel(t *testing.T) {
+	requireParallelFetches(t, []clientv3.Op{clientv3.OpPut("written", "")}, clientv3.WithPrefix())
+}
+
+func TestReadOnlyTxnFetchesItsValuesInParallel(t *testing.T) { requireParallelFetches(t, nil) }
+
+// requireParallelFetches sends a transaction with operations and many reads to a downloading member.
+func requireParallelFetches(t *testing.T, operations []clientv3.Op, readOptions ...clientv3.OpOption) {
 	const readCount = 60
 	f := startPartialFixture(t, 1)
 	member := f.Members[0]
@@ -401,9 +412,8 @@ func TestReadsOfWriteFetchTheirValuesInParallel(t *testing.T) {
 	member.Wipe()
 	member.Start()
 	member.WaitReady()
-	operations := []clientv3.Op{clientv3.OpPut("written", "")}
 	for index := range readCount {
-		operations = append(operations, clientv3.OpGet(formatLargeKey(index*largeValueCount/readCount)))
+		operations = append(operations, clientv3.OpGet(formatLargeKey(index*largeValueCount/readCount), readOptions...))
 	}
 	f.delaysRanges.Store(true)
 	testassert.RequireOK(member.NewClient().Txn(t.Context()).Then(operations...).Commit())(t)

@@ -32,11 +32,12 @@ type deletionTracker struct {
 	needsProgress chan struct{}
 
 	mutex sync.Mutex
-	// firstDeletions has the revision of each key's first deletion, through revision.
-	firstDeletions map[string]int64
-	revision       int64
-	err            error
-	// changed is closed and replaced when revision or err is set.
+	// firstDeletions has the revision of each key's first deletion. It is complete through revision while no replay is pending.
+	firstDeletions     map[string]int64
+	revision           int64
+	pendingReplayCount int
+	err                error
+	// changed is closed and replaced at each change of the three fields above.
 	changed chan struct{}
 }
 
@@ -44,7 +45,7 @@ type deletionTracker struct {
 func startDeletionTracker(ctx context.Context, options *Options, baseRevision int64) (_ *deletionTracker, err error) {
 	t := &deletionTracker{options: options, needsProgress: make(chan struct{}, 1), firstDeletions: map[string]int64{}, changed: make(chan struct{})}
 	go func() {
-		t.publishProgress(0, fmt.Errorf("follow the deletions after revision %d: %w", baseRevision, t.followDeletions(ctx, baseRevision)))
+		t.publishError(baseRevision, t.followDeletions(ctx, baseRevision))
 	}()
 	t.plannedRevision, err = t.catchUp(ctx)
 	return t, err
@@ -63,9 +64,9 @@ func (t *deletionTracker) catchUp(ctx context.Context) (int64, error) {
 	}
 	for wakeup.Notify(t.needsProgress); ; {
 		t.mutex.Lock()
-		revision, changed, err := t.revision, t.changed, t.err
+		isComplete, changed, err := t.revision >= current && t.pendingReplayCount == 0, t.changed, t.err
 		t.mutex.Unlock()
-		if revision >= current {
+		if isComplete {
 			return current, nil
 		} else if err != nil {
 			return 0, err
@@ -78,11 +79,18 @@ func (t *deletionTracker) catchUp(ctx context.Context) (int64, error) {
 	}
 }
 
-func (t *deletionTracker) publishProgress(revision int64, err error) {
+func (t *deletionTracker) publishChange(change func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	change()
 	close(t.changed)
-	t.revision, t.err, t.changed = max(t.revision, revision), err, make(chan struct{})
+	t.changed = make(chan struct{})
+}
+
+func (t *deletionTracker) publishError(baseRevision int64, err error) {
+	t.publishChange(func() {
+		t.err = cmp.Or(t.err, fmt.Errorf("follow the deletions after revision %d: %w", baseRevision, err))
+	})
 }
 
 // findDeletion returns 0 if key was not deleted.
@@ -95,7 +103,7 @@ func (t *deletionTracker) findDeletion(key []byte) (revision int64) {
 func (t *deletionTracker) addDeletion(key []byte, revision int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.firstDeletions[string(key)] = cmp.Or(t.firstDeletions[string(key)], revision)
+	t.firstDeletions[string(key)] = min(cmp.Or(t.firstDeletions[string(key)], revision), revision)
 }
 
 // followDeletions returns only an error.
@@ -111,9 +119,19 @@ func (t *deletionTracker) followDeletions(ctx context.Context, revision int64) e
 			return err
 		}
 		slog.Info("replaying the log for later deletions of the keys to create, because they are compacted", "after_revision", revision)
-		if revision, err = t.replayDeletions(ctx, revision); err != nil {
+		baseRevision := revision
+		if revision, err = t.options.readRevision(ctx); err != nil {
 			return err
 		}
+		// The watch goes on beside the replay, which may take longer than the history lasts.
+		t.publishChange(func() { t.pendingReplayCount++ })
+		go func() {
+			if err := t.replayDeletions(ctx, baseRevision); err != nil {
+				t.publishError(baseRevision, err)
+			} else {
+				t.publishChange(func() { t.pendingReplayCount-- })
+			}
+		}()
 	}
 }
 
@@ -145,20 +163,17 @@ func (t *deletionTracker) watchDeletions(ctx context.Context, baseRevision int64
 			}
 			if response.IsProgressNotify() {
 				revision = max(revision, response.Header.Revision)
-				t.publishProgress(revision, nil)
+				t.publishChange(func() { t.revision = max(t.revision, revision) })
 			}
 		}
 	}
 }
 
-// replayDeletions is watchDeletions for compacted revisions. It returns at the end of the log.
-func (t *deletionTracker) replayDeletions(ctx context.Context, baseRevision int64) (revision int64, err error) {
+// replayDeletions adds the deletions after a compacted revision. It returns at the end of the log.
+func (t *deletionTracker) replayDeletions(ctx context.Context, baseRevision int64) error {
 	o := t.options
-	if revision, err = o.readRevision(ctx); err != nil {
-		return 0, err
-	}
 	sources := history.Sources{Client: o.Client, Bucket: o.Source, Directory: o.Directory, OlderChanges: adminpb.ChangesRequest_REPLAY}
-	return revision, history.List(ctx, sources, history.Query{Filter: replay.Filter{Keys: o.Keys}, FirstRevision: baseRevision + 1, Visit: func(change history.Change) error {
+	return history.List(ctx, sources, history.Query{Filter: replay.Filter{Keys: o.Keys}, FirstRevision: baseRevision + 1, Visit: func(change history.Change) error {
 		if change.IsDeletion() {
 			t.addDeletion(change.Key, change.Revision)
 		}
