@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/transport"
 )
 
@@ -56,7 +57,9 @@ type uploadGate struct{ server *Server }
 func (g uploadGate) IsLimited() bool { return g.server.uploads.IsLimited() }
 
 func (g uploadGate) Admit(call *transport.Call, byteCount int, resume func(release transport.ReleaseFunc, err error)) {
-	g.server.uploads.Admit(call, g.server.getCaller(call), int64(byteCount), func(release transport.ReleaseFunc, err error) {
+	var link admission.ClientLink
+	link.RoundTrip, link.BytesPerSecond = call.MeasureClientLink()
+	g.server.uploads.Admit(call, g.server.getCaller(call), int64(byteCount), link, func(release transport.ReleaseFunc, err error) {
 		resume(release, convertError(convertAdmissionError(err)))
 	})
 }

@@ -58,6 +58,8 @@ func (g *uploadGate) refill(now time.Time) {
 type uploadWindow struct {
 	heldCost, recentCost atomic.Int64
 	decayedAt            time.Time
+	// roundTrip extends uploadHoldTime, because the admitted uploads are in no queue for that long.
+	roundTrip time.Duration
 }
 
 func (w *uploadWindow) tryTake(cost int64) bool {
@@ -77,9 +79,15 @@ func (w *uploadWindow) release(cost int64, isUsed bool) {
 
 func (w *uploadWindow) refill(now time.Time) {
 	if elapsed := now.Sub(w.decayedAt); elapsed > 0 {
-		w.recentCost.Add(int64(float64(w.recentCost.Load()) * math.Expm1(-elapsed.Seconds()/uploadHoldTime.Seconds())))
+		w.recentCost.Add(int64(float64(w.recentCost.Load()) * math.Expm1(-elapsed.Seconds()/(uploadHoldTime+w.roundTrip).Seconds())))
 		w.decayedAt = now
 	}
+}
+
+// ClientLink describes the connection of an upload. Either field may be 0.
+type ClientLink struct {
+	RoundTrip      time.Duration
+	BytesPerSecond float64
 }
 
 // NewUploads returns the Uploads in front of c. The caller must call Run.
@@ -117,12 +125,12 @@ type uploadFlowKey struct {
 }
 
 // Admit calls resume once, as Controller.Enqueue does. Without an error, one call of release must follow.
-func (u *Uploads) Admit(ctx context.Context, caller Caller, byteCount int64, resume func(release func(isUsed bool), err error)) {
+func (u *Uploads) Admit(ctx context.Context, caller Caller, byteCount int64, link ClientLink, resume func(release func(isUsed bool), err error)) {
 	u.mutex.Lock() // dispatch must not delete the gate before it holds the upload.
-	g := u.selectGate(caller.Connection)
-	caller.Connection = uploadFlowKey{caller.Connection, bits.Len64(uint64(byteCount)) / 2}
 	// With several installments, uploads could fill the window while none of them is complete.
 	cost, now := min(byteCount, maxInstallment), time.Now()
+	g := u.selectGate(caller.Connection, link.RoundTrip, link.BytesPerSecond*float64(cost)/float64(byteCount), now)
+	caller.Connection = uploadFlowKey{caller.Connection, bits.Len64(uint64(byteCount)) / 2}
 	finish := func(err error) {
 		if errors.Is(err, ErrOverloaded) {
 			u.controller.gates[g.resource].refusedCount.Add(1)
@@ -144,13 +152,16 @@ func (u *Uploads) Admit(ctx context.Context, caller Caller, byteCount int64, res
 	}
 }
 
-func (u *Uploads) selectGate(connection any) *uploadGate {
+// selectGate starts a connection's window at what its link has just carried. From minUploadWindow, it would take many round trips to get there.
+func (u *Uploads) selectGate(connection any, roundTrip time.Duration, costPerSecond float64, now time.Time) *uploadGate {
 	if u.IsLimited() || u.backlogged == nil {
 		return &u.overloaded
 	}
 	g := u.backlogged[connection]
 	if g == nil {
 		g = &uploadGate{gate: gate{resource: HeavyWrites}}
+		g.uploads.roundTrip, g.uploads.decayedAt = roundTrip, now
+		g.uploads.recentCost.Store(int64(costPerSecond * (uploadHoldTime + g.uploads.roundTrip).Seconds()))
 		g.limit, u.backlogged[connection] = g, g
 	}
 	return g

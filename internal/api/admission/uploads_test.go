@@ -14,6 +14,7 @@ const testUploadBytes = minUploadWindow / 2
 type uploadFixture struct {
 	*Uploads
 	isCongested bool
+	link        ClientLink
 	// releases belong to the admitted uploads.
 	releases     []func(isUsed bool)
 	refusedCount int
@@ -31,7 +32,7 @@ func newUploadFixture(t *testing.T) *uploadFixture {
 
 func (f *uploadFixture) offerUploads(t *testing.T, count int) {
 	for range count {
-		f.Admit(t.Context(), Caller{}, testUploadBytes, func(release func(bool), err error) {
+		f.Admit(t.Context(), Caller{}, testUploadBytes, f.link, func(release func(bool), err error) {
 			if err == nil {
 				f.releases = append(f.releases, release)
 			} else {
@@ -104,7 +105,7 @@ func TestSmallUploadPassesTheLargeOnesOfItsConnection(t *testing.T) {
 		f := newUploadFixture(t)
 		f.offerUploads(t, 100)
 		isAdmitted := false
-		f.Admit(t.Context(), Caller{}, testUploadBytes/5, func(_ func(bool), err error) { isAdmitted = err == nil })
+		f.Admit(t.Context(), Caller{}, testUploadBytes/5, f.link, func(_ func(bool), err error) { isAdmitted = err == nil })
 		f.releaseAll(false)
 		require.True(t, isAdmitted)
 	})
@@ -115,12 +116,27 @@ func TestBacklogOfOneConnectionDelaysNoOther(t *testing.T) {
 		f := newUploadFixture(t)
 		f.offerUploads(t, 100)
 		isAdmitted := false
-		f.Admit(t.Context(), Caller{Connection: "other"}, testUploadBytes, func(release func(bool), err error) {
+		f.Admit(t.Context(), Caller{Connection: "other"}, testUploadBytes, f.link, func(release func(bool), err error) {
 			isAdmitted = err == nil
 			release(true)
 		})
 		require.True(t, isAdmitted)
 		f.dispatch(time.Now())
 		require.Len(t, f.backlogged, 1, "an idle connection keeps no gate")
+	})
+}
+
+func TestUploadWindowKeepsTheRateOfADistantClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const uploadsPerSecond = 50
+		f := newUploadFixture(t)
+		f.link = ClientLink{RoundTrip: 700 * time.Millisecond, BytesPerSecond: uploadsPerSecond * testUploadBytes}
+		for range 10 {
+			f.offerUploads(t, uploadsPerSecond)
+			require.GreaterOrEqual(t, float64(len(f.releases)), uploadsPerSecond*f.link.RoundTrip.Seconds())
+			time.Sleep(f.link.RoundTrip)
+			f.dispatch(time.Now())
+			f.releaseAll(true)
+		}
 	})
 }

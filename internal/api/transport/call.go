@@ -44,6 +44,7 @@ type Call struct {
 	hasSentHeaders bool
 	isRunning      bool
 	isIncomplete   bool
+	isInBacklog    bool
 	uploadPhase    uploadPhase
 	isClosed       atomic.Bool
 	lazyContext    atomic.Pointer[cancelableContext]

@@ -102,6 +102,7 @@ func (c *connection) ConsumeInput(data []byte) (isOpen bool) {
 	c.mutex.Lock()
 	c.isReading = true
 	c.pings.hasInput = true
+	c.uploads.inputBytes += len(data)
 	c.startSweeps()
 	if expected := http2.ClientPreface[r.prefaceLength:]; expected != "" {
 		length := min(len(expected), len(data))

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"time"
+
 	"golang.org/x/net/http2"
 )
 
@@ -14,8 +16,10 @@ const (
 	// It gets the narrow window after backlogSweepCount such sweeps, and keeps that for narrowSweepCount sweeps after the last reason.
 	backlogSweepCount = 2
 	narrowSweepCount  = 8
-	// maxUploadSweepCount ends an admitted upload's hold on the UploadGate, so that a client that stops sending blocks no others.
+	// maxUploadSweepCount ends an admitted upload's hold on the UploadGate, so that a client that stops sending blocks no others. Two round trips add to it.
 	maxUploadSweepCount = 4
+	// maxUploadRoundTrip bounds a measurement that the client can delay.
+	maxUploadRoundTrip = time.Second
 )
 
 // UploadGate decides when a client may send a large request that Config.UploadFilters selects.
@@ -47,9 +51,11 @@ type uploadState struct {
 	// withheldBytes is what SETTINGS_INITIAL_WINDOW_SIZE lacks of streamWindowBytes. The client has that much less than
 	// Call.receiveWindow, which is still the limit, because input may be under way when the setting changes.
 	withheldBytes int
-	// incompleteCount counts the unary calls that lack a part of their request, and minIncompleteCount is its minimum since the last sweep.
-	incompleteCount, minIncompleteCount int
-	backlogSweeps, remainingSweeps      int
+	// backlogCount counts the calls with isInBacklog, and leastBacklogCount is its minimum since the last sweep.
+	backlogCount, leastBacklogCount int
+	// inputBytes have arrived since the last sweep, and lastInputBytes in the interval before it.
+	inputBytes, lastInputBytes     int
+	backlogSweeps, remainingSweeps int
 	// mayHaveHolds is set if a call may have an uploadHold.
 	mayHaveHolds bool
 	// isStalled lasts from the end of a hold during which the client sent nothing until the sweep after its next input.
@@ -77,15 +83,42 @@ func (c *Call) endUploadHold(isUsed bool) {
 
 // setIncomplete counts a unary call from its headers until its request is complete or its stream closes.
 func (c *connection) setIncomplete(call *Call, isIncomplete bool) {
-	switch u := &c.uploads; {
-	case isIncomplete == call.isIncomplete:
-	case isIncomplete:
-		u.incompleteCount++
-	default:
-		u.incompleteCount--
-		u.minIncompleteCount = min(u.minIncompleteCount, u.incompleteCount)
+	if isIncomplete != call.isIncomplete {
+		call.isIncomplete = isIncomplete
+		c.setInBacklog(call, isIncomplete)
 	}
-	call.isIncomplete = isIncomplete
+}
+
+func (c *connection) setInBacklog(call *Call, isInBacklog bool) {
+	switch u := &c.uploads; {
+	case isInBacklog == call.isInBacklog:
+	case isInBacklog:
+		u.backlogCount++
+	default:
+		u.backlogCount--
+		u.leastBacklogCount = min(u.leastBacklogCount, u.backlogCount)
+	}
+	call.isInBacklog = isInBacklog
+}
+
+// allowRemainder extends the window of a unary request. The round trip that a narrow
+// window adds is no backlog of the client, or that window would keep itself in force.
+func (c *connection) allowRemainder(call *Call, length int) {
+	if c.uploads.withheldBytes > 0 {
+		c.setInBacklog(call, false)
+	}
+	c.extendReceiveWindow(call, length)
+}
+
+func (c *connection) getRoundTrip() time.Duration {
+	return min(c.probe.pathRoundTrip, maxUploadRoundTrip)
+}
+
+// MeasureClientLink returns the shortest round trip of the call's connection, and the rate of its recent input.
+func (c *Call) MeasureClientLink() (roundTrip time.Duration, bytesPerSecond float64) {
+	c.conn.mutex.Lock()
+	defer c.conn.mutex.Unlock()
+	return c.conn.getRoundTrip(), float64(c.conn.uploads.lastInputBytes) / sweepInterval.Seconds()
 }
 
 // requestRemainder lets the client send the rest of a unary request of length bytes, or reports that admitUpload must decide that.
@@ -98,7 +131,7 @@ func (c *connection) requestRemainder(call *Call, length int) (needsAdmission bo
 		call.uploadPhase = uploadWaiting
 		return true
 	}
-	c.extendReceiveWindow(call, length)
+	c.allowRemainder(call, length)
 	return false
 }
 
@@ -128,7 +161,7 @@ func (c *connection) admitUpload(call *Call) {
 			if c.uploads.isStalled && !c.pings.hasInput {
 				call.endUploadHold(false)
 			}
-			c.extendReceiveWindow(call, length)
+			c.allowRemainder(call, length)
 			c.hasUrgentOutput = c.hasUrgentOutput || c.output != nil
 		case isWaiting:
 			c.endStream(call, call.encodeTrailers(err))
@@ -147,10 +180,10 @@ func (c *Call) getRequestLength() int {
 // adjustInitialWindow runs in each sweep, and when the connection starts.
 func (c *connection) adjustInitialWindow() {
 	u := &c.uploads
-	if u.backlogSweeps++; u.minIncompleteCount < minBacklogCount {
+	if u.backlogSweeps++; u.leastBacklogCount < minBacklogCount {
 		u.backlogSweeps = 0
 	}
-	u.minIncompleteCount = u.incompleteCount
+	u.leastBacklogCount, u.lastInputBytes, u.inputBytes = u.backlogCount, u.inputBytes, 0
 	if u.remainingSweeps = max(u.remainingSweeps-1, 0); c.server.areUploadsLimited.Load() || u.backlogSweeps >= backlogSweepCount {
 		u.remainingSweeps = narrowSweepCount
 	}
@@ -188,7 +221,7 @@ func (c *connection) ageUploadHolds() {
 	for call := range c.streams.All {
 		if hold := call.uploadHold.Load(); hold != nil {
 			c.uploads.mayHaveHolds = true
-			if hold.sweepCount++; hold.sweepCount > maxUploadSweepCount {
+			if hold.sweepCount++; hold.sweepCount > maxUploadSweepCount+int(2*c.getRoundTrip()/sweepInterval) {
 				call.endUploadHold(false)
 				c.uploads.isStalled = c.uploads.isStalled || call.isIncomplete && c.uploads.silentSweeps >= maxUploadSweepCount
 			}

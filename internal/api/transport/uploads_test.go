@@ -228,3 +228,13 @@ func TestCallsCompleteWhileTheInitialWindowChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestAdmittedUploadsDoNotKeepTheWindowNarrow(t *testing.T) {
+	_, gate, c := dialNarrowed(t)
+	for index := range uint32(2 * minBacklogCount) {
+		c.startUpload(2*index+1, asyncPath)
+		gate.admitNext()
+	}
+	gate.isLimited.Store(false)
+	c.expectInitialWindow(streamWindowBytes)
+}
