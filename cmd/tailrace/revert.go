@@ -148,7 +148,7 @@ func (r revertReport) runPlan(ctx context.Context, plan *revert.Plan) error {
 		err = errors.Join(err, fmt.Errorf("%d keys changed after the preview, and were not reverted", outcome.Changed))
 	}
 	if outcome.TooLarge > 0 {
-		err = errors.Join(err, fmt.Errorf("%d keys are too large for a conditional write, and were not reverted (raise --max-request-bytes with `tailrace settings`, and resume with %s)",
+		err = errors.Join(err, fmt.Errorf("%d keys are too large for a conditional write, and were not reverted (raise --max-request-bytes or --max-key-size with `tailrace settings`, and resume with %s)",
 			outcome.TooLarge, summary.FormatFlags()))
 	}
 	return err

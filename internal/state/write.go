@@ -1,6 +1,8 @@
 package state
 
 import (
+	"strings"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -52,9 +54,16 @@ func (a *applier) checkKeySize(key []byte) error {
 	return a.newKeySizeError("key", len(key))
 }
 
+const keySizeRemedy = "tailrace settings --max-key-size"
+
+// IsKeySizeError reports whether a member has refused a new key for its size.
+func IsKeySizeError(err error) bool {
+	return status.Code(err) == codes.InvalidArgument && strings.HasSuffix(err.Error(), keySizeRemedy)
+}
+
 func (a *applier) newKeySizeError(noun string, size int) error {
 	return status.Errorf(codes.InvalidArgument,
-		"tailrace: new %s has %d bytes, more than %d, which is the limit; shorten it, or raise the limit with tailrace settings --max-key-size",
+		"tailrace: new %s has %d bytes, more than %d, which is the limit; shorten it, or raise the limit with "+keySizeRemedy,
 		noun, size, a.meter.maxKeyBytes)
 }
 

@@ -46,7 +46,7 @@ type Outcome struct {
 	AlreadyReverted int `json:"already_reverted"`
 	// Changed were skipped, because they have changed since the preview or the undone revisions.
 	Changed int `json:"changed"`
-	// TooLarge were skipped, because a conditional write of their value exceeds the cluster's --max-request-bytes.
+	// TooLarge were skipped, because a conditional write of their value exceeds the cluster's --max-request-bytes, or their key its --max-key-size.
 	TooLarge int `json:"too_large,omitzero"`
 }
 
@@ -161,7 +161,12 @@ func (w *writer) writeSteps(ctx context.Context, steps []Step) (err error) {
 			break
 		}
 		response, err := w.commitWithRetry(ctx, newTransaction(steps))
-		if err != nil {
+		if state.IsKeySizeError(err) {
+			if steps, err = w.removeLongestKey(steps); err != nil {
+				return err
+			}
+			continue
+		} else if err != nil {
 			return err
 		} else if response.Succeeded {
 			break
@@ -206,6 +211,22 @@ func (w *writer) removeDeletedSteps(ctx context.Context, steps []Step) (remainin
 	return remaining, nil
 }
 
+// removeLongestKey counts and reports the step that creates the longest key. A member does not tell its limit.
+func (w *writer) removeLongestKey(steps []Step) (remaining []Step, err error) {
+	longestIndex := 0
+	for index, step := range steps {
+		if longest := steps[longestIndex]; step.Action == Create && (longest.Action != Create || len(step.Key) > len(longest.Key)) {
+			longestIndex = index
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	skipped := steps[longestIndex]
+	w.outcome.TooLarge++
+	skipped.Action = SkipTooLarge
+	return slices.Delete(steps, longestIndex, longestIndex+1), w.reportChange(skipped)
+}
+
 // skipChangedStep needs the mutex.
 func (w *writer) skipChangedStep(step Step) error {
 	w.outcome.Changed++
@@ -215,31 +236,65 @@ func (w *writer) skipChangedStep(step Step) error {
 
 // removeChangedSteps counts and reports the steps that it removes.
 func (w *writer) removeChangedSteps(ctx context.Context, steps []Step) (unchanged []Step, err error) {
+	// The present values may together exceed the largest response.
+	found, err := w.readKeys(ctx, steps, true)
+	if err != nil {
+		return nil, err
+	}
+	var changed []Step
+	for index, step := range steps {
+		if found[index].GetModRevision() == step.Preview.GetModRevision() {
+			unchanged = append(unchanged, step)
+		} else {
+			changed = append(changed, step)
+		}
+	}
+	if len(changed) == 0 {
+		return unchanged, nil
+	}
+	return unchanged, w.classifyChangedSteps(ctx, changed)
+}
+
+// classifyChangedSteps counts the steps as already reverted, or skips them.
+func (w *writer) classifyChangedSteps(ctx context.Context, steps []Step) error {
+	found, err := w.readKeys(ctx, steps, false)
+	if errors.Is(err, state.ErrResponseTooLarge) && len(steps) > 1 {
+		if err := w.classifyChangedSteps(ctx, steps[:len(steps)/2]); err != nil {
+			return err
+		}
+		return w.classifyChangedSteps(ctx, steps[len(steps)/2:])
+	} else if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for index, step := range steps {
+		if isEquivalent(found[index], step.Target) {
+			w.outcome.AlreadyReverted++
+		} else if err := w.skipChangedStep(step); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readKeys returns nil for each absent key.
+func (w *writer) readKeys(ctx context.Context, steps []Step, keysOnly bool) ([]*mvccpb.KeyValue, error) {
 	reads := new(pb.TxnRequest)
 	for _, step := range steps {
-		reads.Success = append(reads.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: step.Key}}})
+		reads.Success = append(reads.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: step.Key, KeysOnly: keysOnly}}})
 	}
 	response, err := w.commitWithRetry(ctx, reads)
 	if err != nil {
 		return nil, err
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for index, step := range steps {
-		var current *mvccpb.KeyValue
-		if found := response.Responses[index].GetResponseRange().GetKvs(); len(found) > 0 {
-			current = found[0]
-		}
-		switch {
-		case current.GetModRevision() == step.Preview.GetModRevision():
-			unchanged = append(unchanged, step)
-		case isEquivalent(current, step.Target):
-			w.outcome.AlreadyReverted++
-		default:
-			err = cmp.Or(err, w.skipChangedStep(step))
+	found := make([]*mvccpb.KeyValue, len(steps))
+	for index, read := range response.Responses {
+		if keyValues := read.GetResponseRange().GetKvs(); len(keyValues) > 0 {
+			found[index] = keyValues[0]
 		}
 	}
-	return unchanged, err
+	return found, nil
 }
 
 // commitWithRetry sends all attempts with one request ID. The comparison alone would
