@@ -24,7 +24,7 @@ A connection gets `SETTINGS_INITIAL_WINDOW_SIZE` of 2 KiB in two cases, and keep
 A longer `Put`, or `Txn` whose first 2 KiB show a write ([27.3](bugs/27.3-large-reads-wait-as-uploads.md)), then enters a fair queue with the length from its prefix, and gets its window when it leaves that. All other streams get theirs at once.
 After its arrival the write passes the same gates as before.
 
-The queue admits as many bytes as have passed `log_space` in the last 0.5 s, and at least 32 KiB. An upload counts from its admission until it passes that gate, or for 1 s, so a client that stops sending blocks nobody for longer ([27.2](bugs/27.2-paused-client-holds-upload-gate.md)).
+The queue admits as many bytes as have passed `log_space` in the last 0.5 s, and at least 32 KiB. A connection's own queue allows for its round trip ([34.3](bugs/34.3-narrow-window-persists.md)). An upload counts from its admission until it passes that gate, or for 1 s, so a client that stops sending blocks nobody for longer ([27.2](bugs/27.2-paused-client-holds-upload-gate.md)).
 
 | Option | Verdict |
 |---|---|

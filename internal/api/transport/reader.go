@@ -457,11 +457,12 @@ func (c *connection) getAllowedBytes(call *Call) int {
 }
 
 // extendReceiveWindow lets the client send up to streamWindowBytes ahead of the
-// handler, or the whole of a larger message of messageLength bytes.
+// handler, or the whole of a larger message of messageLength bytes. It adds one byte
+// to that, because some clients send no frame without a window, not even an empty one that ends the stream.
 func (c *connection) extendReceiveWindow(call *Call, messageLength int) {
 	allowed := c.getAllowedBytes(call)
-	increment := max(streamWindowBytes, messageLength) - allowed
-	if !call.isInputEnded && (increment >= streamWindowBytes/4 || allowed < messageLength) {
+	increment := max(streamWindowBytes, messageLength+1) - allowed
+	if !call.isInputEnded && (increment >= streamWindowBytes/4 || allowed <= messageLength) {
 		call.receiveWindow += increment
 		c.writeWindowUpdate(call.id, increment)
 	}

@@ -123,7 +123,6 @@ func (c *Call) MeasureClientLink() (roundTrip time.Duration, bytesPerSecond floa
 
 // requestRemainder lets the client send the rest of a unary request of length bytes, or reports that admitUpload must decide that.
 func (c *connection) requestRemainder(call *Call, length int) (needsAdmission bool) {
-	// Some clients send no frame without a window, not even an empty one that ends the stream.
 	if length < c.getAllowedBytes(call) || call.uploadPhase == uploadWaiting {
 		return false
 	}

@@ -238,3 +238,13 @@ func TestAdmittedUploadsDoNotKeepTheWindowNarrow(t *testing.T) {
 	gate.isLimited.Store(false)
 	c.expectInitialWindow(streamWindowBytes)
 }
+
+// nghttp2 sends no frame at a window of 0, not even an empty one that ends the stream.
+func TestLargeRequestLeavesWindowForItsEnd(t *testing.T) {
+	for _, length := range []int{streamWindowBytes, streamWindowBytes + 1000} {
+		f, _ := startGatedFixture(t)
+		c := f.dialRaw()
+		c.check(c.openStream(1, asyncPath), c.WriteData(1, false, addPrefix(make([]byte, length-prefixBytes))[:1000]))
+		require.Greater(t, streamWindowBytes+c.readWindowIncrement(1), length)
+	}
+}
