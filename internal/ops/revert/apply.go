@@ -166,7 +166,8 @@ func (w *writer) writeSteps(ctx context.Context, steps []Step) (err error) {
 				return err
 			}
 			continue
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		} else if response.Succeeded {
 			break
