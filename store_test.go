@@ -17,13 +17,13 @@ import (
 
 func TestInitializeCreatesOnlyServedFeatureVersions(t *testing.T) {
 	server := teststore.Start(t, teststore.Devstore)
-	for requested, expected := range map[uint64]uint64{0: command.FeatureVersion, 3: 0, 4: 4, command.FeatureVersion + 1: 0} {
+	for requested, expected := range map[uint64]uint64{0: command.FeatureVersion, 4: 0, 5: 5, command.FeatureVersion + 1: 0} {
 		store := tailrace.Store{
 			URL: fmt.Sprint("s3://tailrace/", requested), Endpoint: server.Endpoint, InitialFeatureVersion: requested,
 			Credentials: credentials.NewStaticCredentialsProvider("test", "test", ""),
 		}
 		if err := tailrace.Initialize(t.Context(), store); expected == 0 {
-			assert.ErrorContains(t, err, "Store.InitialFeatureVersion must be from 4")
+			assert.ErrorContains(t, err, "Store.InitialFeatureVersion must be 5")
 		} else {
 			require.NoError(t, err)
 			assert.Equal(t, expected, testassert.RequireOK(cluster.Load(t.Context(), server.Open(t, store.URL)))(t).InitialSettings.FeatureVersion)

@@ -28,8 +28,6 @@ type loader struct {
 	segmentSize   *uint64
 	logStoreURLs  *[]string
 	workDirectory *string
-	// keepsFeatureVersion refuses one below that of the source, whose contents may depend on it.
-	keepsFeatureVersion bool
 
 	options   migrate.Options
 	location  objectstore.Location
@@ -116,9 +114,6 @@ func (l *loader) selectSettings(sourceSettings command.Settings) error {
 	settings := sourceSettings
 	settings.FeatureVersion = command.FeatureVersion
 	l.options.Identity.InitialSettings = update.ApplyTo(settings)
-	if version := l.options.Identity.InitialSettings.FeatureVersion; l.keepsFeatureVersion && version < sourceSettings.FeatureVersion {
-		return fmt.Errorf("--feature-version cannot be lowered from the source's %d to %d", sourceSettings.FeatureVersion, version)
-	}
 	return command.ValidateSettings(l.options.Identity.InitialSettings)
 }
 

@@ -31,7 +31,7 @@ func newRestoreCommand() *cobra.Command {
 		Args: cobra.MaximumNArgs(1),
 	}
 	loader := addLoadFlags(command, false)
-	loader.options.BumpsRevision, loader.keepsFeatureVersion = true, true
+	loader.options.BumpsRevision = true
 	dataDirectory := command.Flags().String("from-data-dir", "", "data `directory` of a stopped member to restore instead of a file; its database is only read")
 	bucket := addBucketSourceFlags(command.Flags())
 	command.RunE = func(_ *cobra.Command, arguments []string) error {

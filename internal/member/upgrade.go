@@ -27,16 +27,19 @@ func (u upgradeGuard) ListMembersWithout(ctx context.Context, featureVersion uin
 	return u.generation.ListMembersWithout(ctx, featureVersion)
 }
 
-func (u upgradeGuard) ReportBlockers(names []string) {
-	if len(names) == 0 {
-		u.member.listener.SetStopReason(nil)
-		return
+func (u upgradeGuard) ReportBlockers(names []string, refusal error) {
+	var reason error
+	switch {
+	case len(names) > 0:
+		reason = fmt.Errorf("this member serves from feature version %d, which is unknown to these members: %q "+
+			"(stop them, or upgrade them to release 0.4; one that was killed counts for 90 s; if none of them runs, start this member with --assume-old-members-stopped)",
+			command.MinServingFeatureVersion, names)
+	case refusal != nil:
+		reason = fmt.Errorf("this member serves from feature version %d, and retries the raise every second: %w", command.MinServingFeatureVersion, refusal)
 	}
-	reason := fmt.Errorf("this member serves from feature version %d, which is unknown to these members: %q "+
-		"(stop or upgrade them; one that was killed counts for 90 s; if none of them runs, start this member with --assume-old-members-stopped)",
-		command.MinServingFeatureVersion, names)
-	u.member.listener.SetStopReason(reason)
-	u.member.logger.Warn("waiting to raise the cluster's feature version", "reason", reason)
+	if u.member.listener.SetStopReason(reason); reason != nil {
+		u.member.logger.Warn("waiting to raise the cluster's feature version", "reason", reason)
+	}
 }
 
 // ListMembersWithout implements api.Backend.

@@ -96,14 +96,11 @@ func (r *Replica) MeasureCheckpointAge(id uint64) time.Duration {
 
 // runDateChecks ends the effects of a wrong date on a log that no client writes to.
 func (r *Replica) runDateChecks(ctx context.Context) error {
-	corrector := timeCorrector{Replica: r, dates: recordDates{}}
 	for {
 		position := r.machine.Position()
 		switch err := r.config.Scheduler.Sleep(ctx, dateCheckInterval); {
 		case err != nil:
 			return err
-		case !r.machine.AcceptsClockReadings():
-			corrector.checkDate(ctx)
 		case r.isReady.Load() && r.IsStoreReachable():
 			reading := r.clocks.readClocks()
 			// A member that has started during a forward step has its date, so its next entry would return to it.

@@ -40,7 +40,7 @@ func (d recordDates) hasMemberIgnoringStep(storeTime, hostTime time.Time) bool {
 	return false
 }
 
-// timeCorrector repairs a log whose date was moved ahead by a wrong date of the store, below command.FeatureAgeClock.
+// timeCorrector repairs a log whose date was moved ahead by a wrong date of the store, so that it can be raised to command.FeatureAgeClock.
 type timeCorrector struct {
 	*Replica
 	dates recordDates
@@ -54,7 +54,7 @@ func (c *timeCorrector) checkDate(ctx context.Context) {
 	lead := time.Duration(c.machine.Date()-storeTime) * time.Millisecond
 	// A member that has started during a forward step has its date, so its next entry would undo a correction.
 	forwardStep := max(c.config.Clock.GetUnconfirmedDateStep(), 0)
-	if lead-forwardStep <= maxDateLead || !c.isReady.Load() || !c.IsStoreReachable() {
+	if lead-forwardStep <= maxDateLead || !c.IsStoreReachable() {
 		c.checkCount = 0
 		clear(c.dates)
 		return

@@ -3,10 +3,13 @@ package replica
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -23,8 +26,8 @@ const (
 type UpgradeGuard interface {
 	// ListMembersWithout names the members that may be running, and cannot apply featureVersion.
 	ListMembersWithout(ctx context.Context, featureVersion uint64) (names []string, err error)
-	// ReportBlockers receives each change of the names that the raise waits for. The last call has none.
-	ReportBlockers(names []string)
+	// ReportBlockers receives each change of what the raise waits for: the names, or else the refusal of apply. The last call has neither.
+	ReportBlockers(names []string, refusal error)
 }
 
 func (r *Replica) hasServingVersion() bool {
@@ -41,13 +44,13 @@ func (r *Replica) waitForServingVersion(ctx context.Context) (err error) {
 // RaiseToServingVersion returns once the cluster has command.MinServingFeatureVersion, through this member or
 // another. WaitReady waits for that version, so the owner of a replica of an older cluster must call this beside Run.
 func (r *Replica) RaiseToServingVersion(ctx context.Context, guard UpgradeGuard) error {
-	raise := versionRaise{Replica: r, guard: guard}
-	defer raise.setBlockers(nil)
-	// The version decides, not the error: with authentication on, the loser of two concurrent raises fails authorization.
+	raise := versionRaise{Replica: r, guard: guard, corrector: timeCorrector{Replica: r, dates: recordDates{}}}
+	defer raise.setBlockers(nil, nil)
 	for !r.hasServingVersion() {
+		version := r.machine.Settings().FeatureVersion
 		err := raise.attempt(ctx)
-		if r.hasServingVersion() {
-			break
+		if r.machine.Settings().FeatureVersion != version {
+			continue // The version decides, not the error: another member may have raised it.
 		}
 		if err != nil && ctx.Err() == nil {
 			r.config.Logger.Warn("cannot raise the feature version yet", "feature_version", command.MinServingFeatureVersion, "error", err)
@@ -62,19 +65,23 @@ func (r *Replica) RaiseToServingVersion(ctx context.Context, guard UpgradeGuard)
 // versionRaise is one call of RaiseToServingVersion.
 type versionRaise struct {
 	*Replica
-	guard UpgradeGuard
-	// blockers is the argument of the last call of guard.ReportBlockers.
+	guard     UpgradeGuard
+	corrector timeCorrector
+	// lastServedDate, unless 0, is the log's date after the last entry of a member that served below command.FeatureBoundedApply.
+	lastServedDate int64
+	// blockers and refusal are the arguments of the last call of guard.ReportBlockers.
 	blockers []string
+	refusal  error
 }
 
-func (v *versionRaise) setBlockers(names []string) {
-	if !slices.Equal(names, v.blockers) {
-		v.blockers = names
-		v.guard.ReportBlockers(names)
+func (v *versionRaise) setBlockers(names []string, refusal error) {
+	if !slices.Equal(names, v.blockers) || !errors.Is(refusal, v.refusal) {
+		v.blockers, v.refusal = names, refusal
+		v.guard.ReportBlockers(names, refusal)
 	}
 }
 
-// attempt proposes the raise, unless the replay is incomplete or a member blocks it.
+// attempt proposes the next step of the raise, unless the replay is incomplete or a member blocks it.
 func (v *versionRaise) attempt(ctx context.Context) error {
 	// The rest of the log may hold a raise.
 	if hasCaughtUp := v.Barrier(ctx) == nil; !hasCaughtUp {
@@ -90,15 +97,44 @@ func (v *versionRaise) attempt(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("read the feature versions of the members: %w", err)
 	}
-	if v.setBlockers(names); len(names) > 0 {
+	if len(names) > 0 {
+		v.setBlockers(names, nil)
 		return nil
 	}
+	if current.FeatureVersion < command.FeatureBoundedApply {
+		// A member may have served until the check.
+		if err := v.Barrier(ctx); err != nil {
+			return err
+		}
+		v.lastServedDate = v.machine.Date()
+	}
+	// Each raise passes command.FeatureStrictApply, at which a TimeCorrection can end state.ErrCorrectionPending.
 	raised := current
-	raised.FeatureVersion = command.MinServingFeatureVersion
-	result, err := v.Propose(ctx, command.Command{Settings: &raised, ExpectedSettings: current})
-	if err = cmp.Or(err, result.Err); err == nil {
-		v.config.Logger.Warn("raised the cluster's feature version; releases before 0.3 can no longer join",
+	raised.FeatureVersion = max(current.FeatureVersion+1, command.FeatureStrictApply)
+	result, err := v.Propose(ctx, command.Command{Identity: auth.Identity{User: auth.RootName}, Settings: &raised, ExpectedSettings: current})
+	switch err = cmp.Or(err, result.Err); {
+	case err == nil:
+		v.config.Logger.Warn("raised the cluster's feature version; releases that lack it can no longer join",
 			"old_version", current.FeatureVersion, "new_version", raised.FeatureVersion)
+	case errors.Is(err, state.ErrCorrectionPending) && v.lastServedDate != 0:
+		err = v.limitUntrackedRequests(ctx)
+	case errors.Is(err, state.ErrCorrectionPending):
+		v.setBlockers(nil, state.ErrCorrectionPending)
+		v.corrector.checkDate(ctx)
+		return nil
+	}
+	v.setBlockers(nil, nil)
+	return err
+}
+
+// limitUntrackedRequests undoes the effect of the raise's own date, which the host's clock disputes, on request IDs.
+// That date has evicted all of them untracked, but none was accepted after lastServedDate, whichever clock is right.
+func (v *versionRaise) limitUntrackedRequests(ctx context.Context) error {
+	// Only a correction that moves the date takes effect, so this one moves it by 1 ms.
+	correction := command.TimeCorrection{Offset: v.machine.LogTime() - v.machine.Date() + 1, AheadSince: v.lastServedDate}
+	_, err := v.Propose(ctx, command.Command{TimeCorrection: &correction})
+	if err == nil {
+		v.lastServedDate = 0
 	}
 	return err
 }

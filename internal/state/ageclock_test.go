@@ -98,9 +98,9 @@ func TestRaiseWaitsForCorrectionOfUntrackedJump(t *testing.T) {
 	h.jumpDate(year)
 	h.updateSettings(func(s *command.Settings) { s.FeatureVersion = command.FeatureStrictApply })
 	raise := command.Command{Settings: new(command.DefaultSettings())}
-	require.Equal(t, errCorrectionPending, h.applyCommand(raise).Err)
+	require.Equal(t, ErrCorrectionPending, h.applyCommand(raise).Err)
 	h.storeError, raise.Annotations.HostDate = year, h.now
-	require.Equal(t, errCorrectionPending, h.applyCommand(raise).Err, "the store's date is still ahead")
+	require.Equal(t, ErrCorrectionPending, h.applyCommand(raise).Err, "the store's date is still ahead")
 	h.storeError = 0
 	h.correctTime()
 	h.requireApplied(raise)

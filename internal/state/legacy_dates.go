@@ -27,7 +27,8 @@ const (
 	maxCredentialLeadMillis = 60_000
 )
 
-var errCorrectionPending = status.Error(codes.FailedPrecondition,
+// ErrCorrectionPending refuses a raise to FeatureAgeClock.
+var ErrCorrectionPending = status.Error(codes.FailedPrecondition,
 	"tailrace: the log's date is ahead of the store's or this member's clock; correct the clocks, and raise the feature version 10 s later")
 
 // checkPendingCorrection refuses a raise to FeatureAgeClock that would make a wrong date refuse UUIDv7s until that date.
@@ -37,7 +38,7 @@ func (a *applier) checkPendingCorrection(c *command.Command) error {
 	isRaise := !a.rules.usesAgeClock && newRules(c.Settings).usesAgeClock
 	earlierDate := min(a.entryTimestamp, cmp.Or(c.Annotations.HostDate, a.entryTimestamp))
 	if isRaise && tracked.untrackedEnd-earlierDate > RequestWindow.Milliseconds()+maxUntrackedLeadMillis {
-		return errCorrectionPending
+		return ErrCorrectionPending
 	}
 	return nil
 }

@@ -53,15 +53,9 @@ func newFixture(t testing.TB, options testcluster.Options, timeout time.Duration
 	return f
 }
 
-func newSettings(featureVersion uint64) command.Settings {
-	settings := command.DefaultSettings()
-	settings.FeatureVersion = featureVersion
-	return settings
-}
-
-func startFixture(t *testing.T, featureVersion uint64) *fixture {
+func startFixture(t *testing.T) *fixture {
 	t.Parallel()
-	return newFixture(t, testcluster.Options{MemberCount: 2, Settings: newSettings(featureVersion)}, testTimeout)
+	return newFixture(t, testcluster.Options{MemberCount: 2}, testTimeout)
 }
 
 // putKeys writes count keys, as many in one transaction as fit.
@@ -112,28 +106,24 @@ func listUnchangedCompares(count int, revision int64) (compares []clientv3.Cmp) 
 
 func TestLargeDeletionReturnsItsValuesAndRepeatsThem(t *testing.T) {
 	t.Parallel()
-	for _, version := range []uint64{command.MinServingFeatureVersion, command.FeatureVersion} {
-		t.Run(fmt.Sprint("feature version ", version), func(t *testing.T) {
-			const valueCount = 40
-			f := startFixture(t, version)
-			f.putKeys(valuePrefix, valueCount, largeValue)
-			remove := func(client *clientv3.Client) (*clientv3.DeleteResponse, error) {
-				return client.Delete(withRequestID(f.ctx, "deletion"), valuePrefix, clientv3.WithPrefix(), clientv3.WithPrevKV())
-			}
-			first := testassert.RequireOK(remove(f.client))(t)
-			require.Len(t, first.PrevKvs, valueCount)
-			require.Equal(t, largeValue, string(first.PrevKvs[valueCount-1].Value))
-
-			revision := testassert.RequireOK(f.client.Put(f.ctx, formatKey(valuePrefix, 0), "later"))(t).Header.Revision
-			testassert.RequireOK(f.client.Compact(f.ctx, revision))(t)
-			f.requireSameAfterReplay()
-			retry, err := remove(f.Members[1].NewClient())
-			require.NoError(t, err)
-			require.Equal(t, first.Header.Revision, retry.Header.Revision)
-			retry.Header = first.Header
-			require.True(t, proto.Equal((*pb.DeleteRangeResponse)(first), (*pb.DeleteRangeResponse)(retry)))
-		})
+	const valueCount = 40
+	f := startFixture(t)
+	f.putKeys(valuePrefix, valueCount, largeValue)
+	remove := func(client *clientv3.Client) (*clientv3.DeleteResponse, error) {
+		return client.Delete(withRequestID(f.ctx, "deletion"), valuePrefix, clientv3.WithPrefix(), clientv3.WithPrevKV())
 	}
+	first := testassert.RequireOK(remove(f.client))(t)
+	require.Len(t, first.PrevKvs, valueCount)
+	require.Equal(t, largeValue, string(first.PrevKvs[valueCount-1].Value))
+
+	revision := testassert.RequireOK(f.client.Put(f.ctx, formatKey(valuePrefix, 0), "later"))(t).Header.Revision
+	testassert.RequireOK(f.client.Compact(f.ctx, revision))(t)
+	f.requireSameAfterReplay()
+	retry, err := remove(f.Members[1].NewClient())
+	require.NoError(t, err)
+	require.Equal(t, first.Header.Revision, retry.Header.Revision)
+	retry.Header = first.Header
+	require.True(t, proto.Equal((*pb.DeleteRangeResponse)(first), (*pb.DeleteRangeResponse)(retry)))
 }
 
 func TestWatcherGetsMoreEventsThanApplyHolds(t *testing.T) {
@@ -155,7 +145,7 @@ func TestWatcherGetsMoreEventsThanApplyHolds(t *testing.T) {
 
 func TestOnlyATransactionsOwnCostRefusesIt(t *testing.T) {
 	const valueCount, txnCount = 20, 10
-	f := startFixture(t, command.FeatureVersion)
+	f := startFixture(t)
 	f.putKeys(valuePrefix, valueCount, largeValue)
 	_, err := f.client.Txn(f.ctx).Then(listTouches(valueCount)...).Commit()
 	require.ErrorContains(t, err, "--max-command-size")

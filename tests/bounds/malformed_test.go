@@ -23,7 +23,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/nilvane/tailrace/internal/api/schema"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -81,7 +80,7 @@ func (f *fixture) callOnce(method string, request proto.Message) error {
 
 func TestExtremeFieldsOfEveryRPCHarmNoMember(t *testing.T) {
 	const callsPerMethod = 24
-	f, g := startFixture(t, command.FeatureVersion), commandtest.NewGenerator(1)
+	f, g := startFixture(t), commandtest.NewGenerator(1)
 	f.putKeys(keyPrefix, 1000, "value")
 	for _, name := range []protoreflect.FullName{
 		"etcdserverpb.KV", "etcdserverpb.Watch", "etcdserverpb.Lease", "v3lockpb.Lock", "v3electionpb.Election",
@@ -107,7 +106,7 @@ func TestExtremeFieldsOfEveryRPCHarmNoMember(t *testing.T) {
 
 func TestDeeplyNestedTransactionIsRefused(t *testing.T) {
 	const depth, successField, txnField = 150_000, 2, 4
-	f := startFixture(t, command.FeatureVersion)
+	f := startFixture(t)
 	var headers [][]byte
 	for level, size := 0, 0; level < 2*depth; level++ {
 		header := protowire.AppendTag(nil, []protowire.Number{txnField, successField}[level%2], protowire.BytesType)

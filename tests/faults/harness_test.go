@@ -191,7 +191,7 @@ func (f *fixture) waitForWrites(members ...*testcluster.Member) {
 func (f *fixture) getLastNumber(prefix string) int {
 	var objects []objectstore.ObjectInfo
 	bucket := f.bucket
-	if *mirrorsLog && prefix == "log/" {
+	if f.IsMirrored() && prefix == "log/" {
 		bucket = f.Store.Open(f.t, devcluster.FormatLogStoreURL(devcluster.LogBuckets[1]))
 		defer bucket.(objectstore.Backend).CloseConnections()
 	}

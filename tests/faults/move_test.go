@@ -30,6 +30,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 const (
@@ -381,11 +382,12 @@ func TestConcurrentMoves(t *testing.T) {
 	f.waitForWrites(f.Members...)
 }
 
-// TestMoveToAnotherServer has members that cannot follow.
+// TestMoveToAnotherServer has members of this release and of the previous one, none of which can follow.
 func TestMoveToAnotherServer(t *testing.T) {
 	t.Parallel()
-	f := startMovableFixture(t, historycheck.Keys)
+	f := startFixtureWith(t, testcluster.Options{MemberCount: 3, SegmentSize: segmentSize, UsePreviousRelease: true}, 250, historycheck.Keys)
 	defer f.checkHistory()
+	f.replaceExecutable(f.Members[0], testtool.BuildTailrace(t))
 	f.waitForTruncation()
 	target := teststore.Start(t, teststore.Devstore)
 	output, err := testcluster.NewCommand(t, waitTimeout, "move", "--yes",

@@ -19,6 +19,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/dev/workload"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/historycheck"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -34,6 +35,7 @@ const (
 
 var (
 	previousBinary = flag.String("upgrade-from", "", "run TestRollingUpgradeUnderLoad, from the `binary` of the previous release")
+	initialVersion = flag.Uint64("upgrade-from-version", command.FeatureStrictApply, "initial feature `version` in TestRollingUpgradeUnderLoad")
 	loadFlags      = flag.String("load-flags", "", "further flags of `tailrace bench` in TestRollingUpgradeUnderLoad")
 	faultDuration  = flag.Duration("faults-after-upgrade", time.Minute, "length of the random faults at the end of TestRollingUpgradeUnderLoad")
 )
@@ -42,15 +44,18 @@ var pauseMember = fault{"pause a member", func(f *fixture, target *member, _ []*
 	f.runWhilePaused([]*member{target}, func() { time.Sleep(2 * drawFaultDuration()) })
 }}
 
-// TestRollingUpgradeUnderLoad upgrades seven members under the reference load, rolls one back and forward, and raises
-// the feature version. A random fault follows each step. scripts/test-upgrade runs it.
+// TestRollingUpgradeUnderLoad upgrades seven members under the reference load, and rolls one back and forward.
+// The first raises the feature version. A random fault follows each step. scripts/test-upgrade runs it.
 func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if *previousBinary == "" {
 		t.Skip("set -upgrade-from, or run scripts/test-upgrade")
 	}
 	storeFaults := testcluster.NewReferenceFaults(t)
 	storeFaults.Placement = devstore.PlacementBefore
+	settings := command.DefaultSettings()
+	settings.FeatureVersion = *initialVersion
 	cluster := testcluster.Start(t, testcluster.Options{
+		Settings: settings, IsMirrored: *mirrorsLog,
 		MemberCount: referenceMemberCount, ReleaseExecutable: *previousBinary, Faults: storeFaults, ProxyPeerLinks: true, ServeFlags: []string{"--memory-mib", "8192"},
 	})
 	stopLoad := startReferenceLoad(t, cluster)
@@ -89,10 +94,6 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	rolledBack := drawElement(f.Members)
 	runStep("roll back "+rolledBack.Name, func() { f.replaceExecutable(rolledBack, *previousBinary) })
 	upgradeMember(rolledBack)
-	runStep("raise the feature version", func() {
-		output, err := f.raiseFeatureVersion()
-		require.NoError(t, err, "%s", output)
-	})
 	for deadline := time.Now().Add(*faultDuration); time.Now().Before(deadline); {
 		runRandomFault()
 	}

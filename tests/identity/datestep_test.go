@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,11 +16,10 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
-
-const oldMemberRefusal = "unknown to these live members: member-1 "
 
 func TestRaiseAfterDateStepNeedsRunningMember(t *testing.T) {
 	t.Parallel()
@@ -27,7 +27,7 @@ func TestRaiseAfterDateStepNeedsRunningMember(t *testing.T) {
 		for _, hasPeerLinks := range []bool{true, false} {
 			t.Run(fmt.Sprintf("offset=%v,links=%v", offset, hasPeerLinks), func(t *testing.T) {
 				t.Parallel()
-				assert.Contains(t, raiseAfterDateStep(t, 0, offset, hasPeerLinks), oldMemberRefusal)
+				requireWaitAfterDateStep(t, 0, offset, hasPeerLinks)
 			})
 		}
 	}
@@ -36,14 +36,13 @@ func TestRaiseAfterDateStepNeedsRunningMember(t *testing.T) {
 func TestRaiseAfterDateStepNeedsRestartedMember(t *testing.T) {
 	t.Parallel()
 	c := startOldPair(t, 0, false)
-	c.Members[0].Upgrade()
-	// The refusal also completes a refresh of the records.
-	assert.Contains(t, attemptRaise(t, c.Members[0]), oldMemberRefusal)
+	upgraded, old := c.Members[0], c.Members[1]
+	upgraded.Stop()
+	startBlockedMember(t, upgraded, old)
 	c.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = 48 * time.Hour })
-	c.Members[1].Restart()
-	for range 2 { // The first refresh must not delete the record.
-		assert.Contains(t, attemptRaise(t, c.Members[0]), oldMemberRefusal)
-	}
+	old.Kill() // A stop would end the wait.
+	old.Restart()
+	requireNoRaise(t, upgraded, old)
 }
 
 func TestRaiseAfterDateCorrectionNeedsRunningMember(t *testing.T) {
@@ -51,7 +50,7 @@ func TestRaiseAfterDateCorrectionNeedsRunningMember(t *testing.T) {
 	for offset, hasPeerLinks := range map[time.Duration]bool{-5 * time.Minute: false, -48 * time.Hour: true} {
 		t.Run(offset.String(), func(t *testing.T) {
 			t.Parallel()
-			assert.Contains(t, raiseAfterDateStep(t, offset, 0, hasPeerLinks), oldMemberRefusal)
+			requireWaitAfterDateStep(t, offset, 0, hasPeerLinks)
 		})
 	}
 }
@@ -65,22 +64,32 @@ func TestRaiseNeedsMemberWhoseRecordWasDeleted(t *testing.T) {
 	key := registry.FormatKey(registry.DeriveMemberID(c.Members[1].Name))
 	require.NoError(t, c.Store.Open(t, devcluster.StoreURL).Delete(t.Context(), key))
 	c.Members[0].Executable = testtool.BuildTailrace(t)
-	c.Members[0].Restart()
-	assert.Contains(knownbug.ExpectFailure(t, "6.40"), attemptRaise(t, c.Members[0]), oldMemberRefusal)
+	c.Members[0].Start()
+	testassert.WaitUntil(t, "the member raises or waits", func() bool { return strings.Contains(c.Members[0].ReadLog(), "the cluster's feature version") })
+	assert.NotContains(knownbug.ExpectFailure(t, "6.40"), c.Members[0].ReadLog(), "raised the cluster's feature version")
 }
 
-// raiseAfterDateStep changes the offset of the store's date under two members of the previous release,
-// upgrades member-0, and returns the output of a raise through it.
-func raiseAfterDateStep(t *testing.T, initialOffset, finalOffset time.Duration, hasPeerLinks bool) string {
+// requireWaitAfterDateStep changes the offset of the store's date under two members of release 0.3, and upgrades one.
+func requireWaitAfterDateStep(t *testing.T, initialOffset, finalOffset time.Duration, hasPeerLinks bool) {
 	c := startOldPair(t, initialOffset, hasPeerLinks)
 	c.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = finalOffset })
-	c.Members[0].Upgrade()
-	return attemptRaise(t, c.Members[0])
+	c.Members[0].Stop()
+	startBlockedMember(t, c.Members[0], c.Members[1])
+	requireNoRaise(t, c.Members[0], c.Members[1])
+}
+
+// requireNoRaise lets upgraded repeat its check, because a refresh of the records must not delete that of old.
+func requireNoRaise(t *testing.T, upgraded, old *testcluster.Member) {
+	time.Sleep(3 * time.Second)
+	assert.False(t, upgraded.IsReady())
+	assert.NotContains(t, upgraded.ReadLog(), "the log's date is ahead")
+	assert.NotContains(t, upgraded.ReadLog(), "raised the cluster's feature version")
+	assert.True(t, old.IsReady())
 }
 
 func startOldPair(t *testing.T, dateOffset time.Duration, hasPeerLinks bool) *testcluster.Cluster {
 	c := testcluster.Start(t, testcluster.Options{
-		MemberCount: 2, UsePreviousRelease: true, Faults: &devstore.Faults{DateOffset: dateOffset},
+		MemberCount: 2, Release: testtool.FeatureVersion4Release, Faults: &devstore.Faults{DateOffset: dateOffset},
 	})
 	if !hasPeerLinks {
 		// A link that CutPeerLink has cut still accepts connections, like a paused member.
@@ -92,9 +101,4 @@ func startOldPair(t *testing.T, dateOffset time.Duration, hasPeerLinks bool) *te
 		}
 	}
 	return c
-}
-
-func attemptRaise(t *testing.T, upgraded *testcluster.Member) string {
-	output, _ := raiseFeatureVersion(t, upgraded)
-	return output
 }

@@ -97,10 +97,10 @@ func TestCopyOfPrefixStaysSeparate(t *testing.T) {
 	}{
 		"copy":                             {},
 		"replica":                          {isReplicated: true},
-		"copy of 0.3":                      {isProductionOld: true},
-		"replica of 0.3":                   {isProductionOld: true, isReplicated: true},
-		"0.3 on a copy, during upgrade":    {isProductionOld: true, isStagingOld: true, isUpgraded: true},
-		"0.3 on a replica, during upgrade": {isProductionOld: true, isStagingOld: true, isUpgraded: true, isReplicated: true},
+		"copy of 0.4":                      {isProductionOld: true},
+		"replica of 0.4":                   {isProductionOld: true, isReplicated: true},
+		"0.4 on a copy, during upgrade":    {isProductionOld: true, isStagingOld: true, isUpgraded: true},
+		"0.4 on a replica, during upgrade": {isProductionOld: true, isStagingOld: true, isUpgraded: true, isReplicated: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -7,11 +7,15 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -23,34 +27,39 @@ func raiseFeatureVersion(t *testing.T, member *testcluster.Member) (string, erro
 	return string(output), err
 }
 
-func TestFeatureVersionNeedsEveryLiveMember(t *testing.T) {
+// TestUpgradeFromRelease03PassesThePreviousRelease also shows that an early member of this build harms no other.
+func TestUpgradeFromRelease03PassesThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{UsePreviousRelease: true})
-	upgraded := c.Members[0]
-	upgraded.Upgrade()
-	output, err := raiseFeatureVersion(t, upgraded)
+	c := testcluster.Start(t, testcluster.Options{Release: testtool.FeatureVersion4Release})
+	replaceWithPrevious := func(member *testcluster.Member) {
+		member.Stop()
+		member.Executable = testtool.BuildPreviousRelease(t)
+		member.Restart()
+	}
+	upgraded, previous, old := c.Members[0], c.Members[1], c.Members[2]
+	replaceWithPrevious(previous)
+	upgraded.Stop()
+	startBlockedMember(t, upgraded, old)
+	output, err := raiseFeatureVersion(t, previous)
 	require.Error(t, err)
-	assert.Contains(t, output, "unknown to these live members: member-1, member-2")
+	assert.Contains(t, output, "unknown to these live members: member-2 ")
 	waitForStatus(t, c, func(output string) bool {
-		return strings.Contains(output, "the cluster has feature version 4; upgrade member-1, member-2, then run `tailrace settings --feature-version 5`")
+		return strings.Contains(output, "the cluster has feature version 4; upgrade member-2, then run `tailrace settings --feature-version 5`")
 	})
-	assert.Less(t, readMetric(t, upgraded, "feature_version"), readMetric(t, upgraded, "max_feature_version"))
+	putValue(t, old, "old", "value")
+	putValue(t, previous, "previous", "value")
+	require.False(t, upgraded.IsReady())
 
-	// Members of both releases form one group.
+	replaceWithPrevious(old)
+	upgraded.WaitReady()
 	stopWriter := startWriter(t, upgraded, "key/")
 	waitForGroupSize(t, 3, c.Members...)
 	stopWriter()
-
-	c.Members[1].Upgrade()
-	output, err = raiseFeatureVersion(t, upgraded)
-	require.Error(t, err)
-	assert.Contains(t, output, "unknown to these live members: member-2 ")
-	putValue(t, c.Members[2], "key", "value")
-
-	c.Members[2].Stop()
-	output, err = raiseFeatureVersion(t, upgraded)
-	require.NoError(t, err, output)
-	assert.Regexp(t, fmt.Sprint(`feature-version +`, command.FeatureVersion), output)
+	for _, member := range c.Members {
+		values := readValues(t, member)
+		assert.Equal(t, "valuevalue", values["old"]+values["previous"])
+		assert.EqualValues(t, command.FeatureVersion, readMetric(t, member, "feature_version"))
+	}
 	waitForStatus(t, c, func(output string) bool { return !strings.Contains(output, "Upgrade") })
 }
 
@@ -65,9 +74,14 @@ func waitForStatus(t *testing.T, c *testcluster.Cluster, isExpected func(output 
 // startBlockedMember starts the stopped member with this build, and returns once /readyz and its log name blocker.
 func startBlockedMember(t *testing.T, member, blocker *testcluster.Member) {
 	t.Helper()
+	startWaitingMember(t, member, fmt.Sprintf("unknown to these members: [%q]", blocker.Name))
+}
+
+func startWaitingMember(t *testing.T, member *testcluster.Member, reason string) {
+	t.Helper()
 	member.Executable = testtool.BuildTailrace(t)
 	member.Start()
-	testassert.WaitUntil(t, "/readyz names the old member", func() bool {
+	testassert.WaitUntil(t, "/readyz has the reason", func() bool {
 		request := testassert.RequireOK(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+member.Address+"/readyz", nil))(t)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
@@ -77,14 +91,14 @@ func startBlockedMember(t *testing.T, member, blocker *testcluster.Member) {
 		require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 		body := string(testassert.RequireOK(io.ReadAll(response.Body))(t))
 		require.Contains(t, body, "data_corruption failed: not checked")
-		return strings.Contains(body, fmt.Sprintf("unknown to these members: [%q]", blocker.Name))
+		return strings.Contains(body, reason)
 	})
 	waitForLogLine(t, member, "waiting to raise the cluster's feature version")
 }
 
 func TestMemberRaisesOldClusterOnceOldMembersHaveStopped(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{testtool.FeatureVersion2Release, testtool.FeatureVersion3Release} {
+	for _, release := range []string{testtool.FeatureVersion2Release, testtool.FeatureVersion3Release, testtool.FeatureVersion4Release} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, testcluster.Options{MemberCount: 2, Release: release})
@@ -106,7 +120,7 @@ func TestMemberRaisesOldClusterOnceOldMembersHaveStopped(t *testing.T) {
 
 func TestOverrideSkipsTheWaitForAKilledOldMember(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{MemberCount: 2, Release: testtool.FeatureVersion3Release})
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 2, Release: testtool.FeatureVersion4Release})
 	upgraded, killed := c.Members[0], c.Members[1]
 	putValue(t, killed, "key", "value")
 	killed.Kill()
@@ -121,11 +135,18 @@ func TestOverrideSkipsTheWaitForAKilledOldMember(t *testing.T) {
 
 func TestMembersThatStartTogetherRaiseAnAuthenticatedCluster(t *testing.T) {
 	t.Parallel()
-	ctx, c := t.Context(), testcluster.Start(t, testcluster.Options{Release: testtool.FeatureVersion3Release, Faults: testcluster.NewReferenceFaults(t)})
-	client := c.NewClient()
-	testassert.RequireOK(client.UserAdd(ctx, "root", "root"))(t)
-	testassert.RequireOK(client.UserGrantRole(ctx, "root", "root"))(t)
-	testassert.RequireOK(client.AuthEnable(ctx))(t)
+	for _, release := range []string{testtool.FeatureVersion3Release, testtool.FeatureVersion4Release} {
+		t.Run(release, func(t *testing.T) { testConcurrentRaises(t, release) })
+	}
+}
+
+func testConcurrentRaises(t *testing.T, release string) {
+	t.Parallel()
+	ctx, c := t.Context(), testcluster.Start(t, testcluster.Options{Release: release, Faults: testcluster.NewReferenceFaults(t)})
+	etcd := c.NewClient()
+	testassert.RequireOK(etcd.UserAdd(ctx, "root", "root"))(t)
+	testassert.RequireOK(etcd.UserGrantRole(ctx, "root", "root"))(t)
+	testassert.RequireOK(etcd.AuthEnable(ctx))(t)
 	for _, member := range c.Members {
 		member.Stop()
 		member.Executable = testtool.BuildTailrace(t)
@@ -136,8 +157,35 @@ func TestMembersThatStartTogetherRaiseAnAuthenticatedCluster(t *testing.T) {
 	c.WaitReady()
 	raiseCount := 0
 	for _, member := range c.Members {
-		raiseCount += strings.Count(member.ReadLog(), "raised the cluster's feature version")
+		raiseCount += strings.Count(member.ReadLog(), fmt.Sprint("new_version=", command.FeatureVersion))
 		assert.NotContains(t, member.ReadLog(), "cannot raise")
 	}
 	assert.Equal(t, 1, raiseCount)
+}
+
+// Apply refuses the raise of a log whose date was far ahead at feature version 2, so the waiting member must correct the date.
+func TestMemberRaisesLogWhoseDateIsAhead(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{testtool.FeatureVersion2Release, testtool.FeatureVersion4Release} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Release: release, Faults: &devstore.Faults{DateOffset: 48 * time.Hour}})
+			member := c.Members[0]
+			putValue(t, member, "key", "value")
+			member.Stop()
+			member.Executable = testtool.BuildTailrace(t)
+			if release == testtool.FeatureVersion2Release {
+				startWaitingMember(t, member, "the log's date is ahead")
+				member.Stop()
+			}
+			c.Store.UpdateFaults(t, func(faults *devstore.Faults) { faults.DateOffset = 0 })
+			member.Restart()
+			assert.Equal(t, "value", readValues(t, member)["key"])
+			// Feature version 2 does not track the request IDs that it evicts, so UUIDv7s are refused for 10 more minutes.
+			if release != testtool.FeatureVersion2Release {
+				requestID := testassert.RequireOK(uuid.NewV7())(t).String()
+				testassert.RequireOK(member.NewClient().Put(client.WithRequestID(t.Context(), requestID), "key", "new"))(t)
+			}
+		})
+	}
 }

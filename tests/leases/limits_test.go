@@ -90,15 +90,3 @@ func TestOutageBeforeTheFirstRenewalEndsKeepAliveButNotTheLease(t *testing.T) {
 	time.Sleep(ttl / 2)
 	assert.Equal(t, 1, countKeys(ctx, t, cluster.NewClient()))
 }
-
-// The upgraded member logs an age query, which the other must apply as a no-op.
-func TestPreviousReleaseExpiresTheLeaseOfAnUpgradedMember(t *testing.T) {
-	const ttl = 15 * time.Second
-	ctx := startTest(t)
-	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true})
-	upgraded, start := cluster.Members[1], time.Now()
-	testassert.RequireOK(grantWithKey(ctx, upgraded.NewClient(), ttl))(t)
-	upgraded.Upgrade()
-	latest := time.Now().Add(ttl + maxGracePeriod + 3*time.Second)
-	assert.WithinRange(t, <-watchExpiries(ctx, upgraded.NewClient()), start.Add(ttl), latest)
-}

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -246,7 +247,9 @@ func TestWaveOfLoginsRefusesNoOtherCall(t *testing.T) {
 
 func TestUsersAndLocksWorkThroughUpgrade(t *testing.T) {
 	ctx, user := startTest(t), formatUser(0)
-	cluster := startCluster(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true})
+	settings := command.DefaultSettings()
+	settings.FeatureVersion = command.FeatureStrictApply
+	cluster := startCluster(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true, Settings: settings})
 	upgraded, previous := cluster.Members[0], cluster.Members[1]
 	enableAuth(ctx, t, cluster.NewClient(), 3)
 	upgraded.Upgrade()
@@ -261,8 +264,6 @@ func TestUsersAndLocksWorkThroughUpgrade(t *testing.T) {
 	require.NoError(t, getError(previous.NewClient().Put(tokenCtx, "services/key", "")))
 
 	previous.Upgrade()
-	output, err := testcluster.NewCommand(t, testTimeout, "settings", "--endpoints", upgraded.Address, "--user", "root:root", "--feature-version", "5").CombinedOutput()
-	require.NoError(t, err, "%s", output)
 	require.NoError(t, getError(root.UserDelete(ctx, formatUser(2))))
 	previous.Stop()
 	previous.Restart()

@@ -96,9 +96,11 @@ func TestEmptyMemberRefusesLogWithMissingEntries(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Options{
-				MemberCount: 1, Settings: commandtest.NewSettings(testCase.featureVersion), UsePreviousRelease: testCase.featureVersion < command.MinServingFeatureVersion,
-			})
+			options := testcluster.Options{MemberCount: 1, Settings: commandtest.NewSettings(testCase.featureVersion)}
+			if testCase.featureVersion < command.MinServingFeatureVersion {
+				options.Release = testtool.FeatureVersion4Release
+			}
+			c := testcluster.Start(t, options)
 			store := c.Store.Open(t, devcluster.StoreURL)
 			putSequentialKeys(t, c.Members[0])
 			c.Members[0].Stop()

@@ -52,5 +52,4 @@ func TestInitRefusesInvalidClusterName(t *testing.T) {
 	t.Parallel()
 	store := teststore.Start(t, teststore.Devstore)
 	assert.Contains(t, requireFailure(t, store, "init", "--cluster-name", "two words"), "--cluster-name must be")
-	assert.Contains(t, requireFailure(t, store, "init", "--cluster-name", "dispatch", "--feature-version", "4"), "--cluster-name needs feature version 5")
 }

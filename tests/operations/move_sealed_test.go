@@ -17,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 // lockedText is a writer that another goroutine reads.
@@ -37,7 +38,7 @@ func (l *lockedText) String() string {
 	return l.text.String()
 }
 
-// signalSealedMove sends signal to a move that has sealed the source, and returns its output once it has ended.
+// signalSealedMove sends signal to a move of the member's release that has sealed the source, and returns its output once it has ended.
 func (f *moveFixture) signalSealedMove(signal syscall.Signal) string {
 	var output lockedText
 	sealed := make(chan struct{})
@@ -49,7 +50,7 @@ func (f *moveFixture) signalSealedMove(signal syscall.Signal) string {
 		reportSeal()
 		return http.StatusServiceUnavailable
 	}))...)
-	command.Stdout, command.Stderr = io.Discard, &output
+	command.Path, command.Stdout, command.Stderr = f.member.Executable, io.Discard, &output
 	require.NoError(f.t, command.Start())
 	exited := make(chan error, 1)
 	go func() { exited <- command.Wait() }()
@@ -96,7 +97,7 @@ func (f *moveFixture) createSeal(move cluster.Move) {
 
 // TestSealedMoveFinishesAtFeatureVersion4 has the objects of a move of release 0.4, which had no minimum version.
 func TestSealedMoveFinishesAtFeatureVersion4(t *testing.T) {
-	f := startMoveFixture(t, "--feature-version", "4")
+	f := startMoveFixtureAtVersion4(t)
 	f.member.Kill()
 	source := f.store.Open(t, sourceURL)
 	clusterID := testassert.RequireOK(cluster.Load(t.Context(), source))(t).ClusterID
@@ -107,6 +108,20 @@ func TestSealedMoveFinishesAtFeatureVersion4(t *testing.T) {
 	assert.Contains(t, f.requireFailure(arguments...), "has feature version 4")
 	f.createSeal(move)
 	f.requireSuccess(arguments...)
+	f.member.Executable = testtool.BuildTailrace(t)
+	f.restartMember(targetURL)
+}
+
+func TestMoveThatThePreviousReleaseSealedFinishes(t *testing.T) {
+	f := startMoveFixtureAtVersion4(t)
+	f.signalSealedMove(syscall.SIGKILL)
+	f.member.Kill()
+	f.member.Executable = testtool.BuildTailrace(t)
+	f.member.Start()
+	f.requireSuccess(formatMove(sourceURL, targetURL)...)
+	f.member.WaitReady()
+	f.putKeys(1, "value")
+	assert.Contains(t, f.member.ReadLog(), "raised the cluster's feature version")
 	f.restartMember(targetURL)
 }
 

@@ -17,6 +17,8 @@ import (
 	"github.com/nilvane/tailrace/internal/log/integrity"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
+	"github.com/nilvane/tailrace/internal/testing/testcluster"
+	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
 
 func TestMoveThereAndBack(t *testing.T) {
@@ -185,12 +187,23 @@ func TestCommandsFailWithoutLogStores(t *testing.T) {
 	}
 }
 
+// startMoveFixtureAtVersion4 has a member of the previous release.
+func startMoveFixtureAtVersion4(t *testing.T) *moveFixture {
+	f := startMoveStore(t)
+	initialization := testcluster.NewCommand(t, testTimeout, "init", "--store", sourceURL, "--s3-endpoint", f.store.Endpoint, "--feature-version", "4")
+	initialization.Path = testtool.BuildPreviousRelease(t)
+	testassert.RequireOK(initialization.Output())(t)
+	f.member = testcluster.Start(t, testcluster.Options{MemberCount: 1, InitializedStore: f.store, UsePreviousRelease: true}).Members[0]
+	f.putKeys(20, "value")
+	return f
+}
+
 func TestMoveNeedsFeatureVersion5(t *testing.T) {
-	f := startMoveFixture(t, "--feature-version", "4")
+	f := startMoveFixtureAtVersion4(t)
 	move := formatMove(sourceURL, targetURL, "--work-dir", t.TempDir())
 	assert.Contains(t, f.requireFailure(move...), "has feature version 4")
 	assert.Empty(t, f.listKeys(targetURL, ""))
-	f.requireSuccess("settings", "--endpoints", f.member.Endpoint(), "--feature-version", "5")
+	f.member.Upgrade()
 	f.member.Kill() // No record may show the raise.
 	f.requireSuccess(move...)
 	f.restartMember(targetURL)

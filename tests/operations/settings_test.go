@@ -34,7 +34,8 @@ func TestSettingsFromInitChangeAndSurviveWipe(t *testing.T) {
 	expected := command.DefaultSettings()
 	expected.AutoCompaction, expected.QuotaBytes, expected.RecoveryWindow = false, 1024, 24*time.Hour
 	assert.Equal(t, expected, readSettings(t, c))
-	assert.Contains(t, requireFailure(t, store, "settings", "--endpoints", c.Members[0].Address, "--feature-version", "4"), "cannot be lowered")
+	_, lowerErr := adminpb.NewAdminClient(c.NewClient().ActiveConnection()).UpdateSettings(t.Context(), &adminpb.Settings{FeatureVersion: new(uint64(4))})
+	assert.ErrorContains(t, lowerErr, "cannot be lowered")
 
 	client := c.Members[1].NewClient()
 	testassert.RequireOK(client.Put(t.Context(), "first", strings.Repeat("x", 2000)))(t)
@@ -72,15 +73,15 @@ func TestSettingsRefuseBadInputAndOtherUsers(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 	root := enableAuth(t, c.NewClient())
 	for expected, flags := range map[string][]string{
-		"user name is empty":                   {"--quota", "1GB"},
-		"permission denied":                    {"--quota", "1GB", "--user", "app:app-password"},
-		"authentication failed":                {"--user", "root:wrong"},
-		"must be set together":                 {"--user", "root"},
-		"--quota must be positive":             {"--quota", "0"},
-		"is not a size":                        {"--quota", "large"},
-		"--history-retention must not be":      {"--history-retention", "-1s"},
-		"members do not serve at a lower one":  {"--feature-version", "3"},
-		"--feature-version must be from 4 to ": {"--feature-version", "99"},
+		"user name is empty":                  {"--quota", "1GB"},
+		"permission denied":                   {"--quota", "1GB", "--user", "app:app-password"},
+		"authentication failed":               {"--user", "root:wrong"},
+		"must be set together":                {"--user", "root"},
+		"--quota must be positive":            {"--quota", "0"},
+		"is not a size":                       {"--quota", "large"},
+		"--history-retention must not be":     {"--history-retention", "-1s"},
+		"members do not serve at a lower one": {"--feature-version", "4"},
+		"--feature-version must be 5":         {"--feature-version", "99"},
 	} {
 		assert.Contains(t, requireFailure(t, c.Store, append([]string{"settings", "--endpoints", c.Members[0].Address}, flags...)...), expected)
 	}
@@ -126,4 +127,10 @@ func TestRequestLimitsAreSettings(t *testing.T) {
 
 	assert.Contains(t, requireFailure(t, c.Store, "settings", "--max-request-bytes", "10485760"), "--max-request-bytes must be from 1024 to 4194304")
 	assert.Contains(t, requireFailure(t, c.Store, "serve", "--max-txn-ops", "1024"), "--max-txn-ops is a setting of the whole cluster")
+}
+
+func TestInitRefusesFeatureVersion4(t *testing.T) {
+	t.Parallel()
+	store := teststore.Start(t, teststore.Devstore)
+	assert.Contains(t, requireFailure(t, store, "init", "--feature-version", "4"), "members do not serve at a lower one")
 }

@@ -28,7 +28,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/api/schema"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -221,17 +220,6 @@ func TestGrantGivesNoOtherAccess(t *testing.T) {
 	testassert.RequireOK(f.root.RoleDelete(ctx, "ops"))(t)
 	testassert.RequireOK(f.root.RoleAdd(ctx, "ops"))(t)
 	f.requireFailure("--operator-role", "watchman", "status")
-}
-
-func TestOnlyRootIsOperatorAtFeatureVersion4(t *testing.T) {
-	settings := command.DefaultSettings()
-	settings.FeatureVersion = command.FeatureStrictApply
-	f := startFixture(t, testcluster.Options{MemberCount: 1, Settings: settings})
-	f.fillCluster()
-	f.requireFailure("needs feature version 5", "root", "settings", "--operator-role", "ops")
-	f.requireFailure("permission denied", "watchman", "status")
-	assert.Regexp(t, `"/app/leader" +holder +- +- +- +[0-9a-f]+ `, f.requireOutput("root", "locks"))
-	assert.Contains(t, f.requireOutput("root", "history", "/app/key"), `user="deployer"`)
 }
 
 func TestLossOfAccessEndsListing(t *testing.T) {

@@ -68,9 +68,7 @@ func startFixture(t *testing.T, options testcluster.Options) *fixture {
 	}
 	testassert.RequireOK(client.AuthEnable(ctx))(t)
 	f.root = f.connect("root", 0)
-	if options.Settings.FeatureVersion >= command.FeatureOperator {
-		f.requireOutput("root", "settings", "--operator-role", "ops")
-	}
+	f.requireOutput("root", "settings", "--operator-role", "ops")
 	return f
 }
 

@@ -56,16 +56,14 @@ func TestLeakedLeasesStopAtTheLimitOfTheMemory(t *testing.T) {
 
 func TestQuotaAlarmLiftsOnAnIdleLog(t *testing.T) {
 	t.Parallel()
-	for _, featureVersion := range []uint64{command.MinServingFeatureVersion, command.FeatureVersion} {
-		settings := command.DefaultSettings()
-		settings.FeatureVersion, settings.QuotaBytes, settings.HistoryRetention = featureVersion, mebibyte, time.Second
-		member := testcluster.Start(t, testcluster.Options{MemberCount: 1, Settings: settings}).Members[0]
-		client := member.NewClient()
-		testassert.RequireOK(client.Put(t.Context(), "key", newValue(mebibyte)))(t)
-		require.EqualValues(t, 1, readMetric(t, member, "alarms"))
-		testassert.RequireOK(client.Delete(t.Context(), "key"))(t)
-		testassert.WaitUntil(t, "the alarm lifts", func() bool { return readMetric(t, member, "alarms") == 0 })
-	}
+	settings := command.DefaultSettings()
+	settings.QuotaBytes, settings.HistoryRetention = mebibyte, time.Second
+	member := testcluster.Start(t, testcluster.Options{MemberCount: 1, Settings: settings}).Members[0]
+	client := member.NewClient()
+	testassert.RequireOK(client.Put(t.Context(), "key", newValue(mebibyte)))(t)
+	require.EqualValues(t, 1, readMetric(t, member, "alarms"))
+	testassert.RequireOK(client.Delete(t.Context(), "key"))(t)
+	testassert.WaitUntil(t, "the alarm lifts", func() bool { return readMetric(t, member, "alarms") == 0 })
 }
 
 func TestLogLineOfAPrefixQuotaHasItsFigures(t *testing.T) {

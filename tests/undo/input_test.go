@@ -70,7 +70,7 @@ func TestRestoreRefusesLowerFeatureVersion(t *testing.T) {
 	f := startFixture(t, 1, time.Hour)
 	f.putKey("key", "value")
 	_, err := runCommand(t, f.Store, "restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy", "--feature-version", "4")
-	assert.ErrorContains(t, err, "cannot be lowered")
+	assert.ErrorContains(t, err, "members do not serve at a lower one")
 }
 
 func TestLogTakesPaddedPositionAndShowsRevocations(t *testing.T) {
@@ -105,14 +105,13 @@ func TestVerifyNamesDamagedChunkOfRetainedCheckpoint(t *testing.T) {
 	assert.Contains(t, f.requireOutput("verify"), "cannot be restored")
 }
 
-func TestRestoreToRevisionBeforeRaiseAcceptsItsFeatureVersionAndDefaultsToTheNewest(t *testing.T) {
+func TestRestoreToRevisionBeforeRaiseHasTheNewestFeatureVersion(t *testing.T) {
 	t.Parallel()
 	settings := command.DefaultSettings()
-	settings.FeatureVersion = command.MinServingFeatureVersion
-	f := newFixture(t, testcluster.Options{MemberCount: 1, Settings: settings})
+	settings.FeatureVersion = command.FeatureStrictApply
+	f := newFixture(t, testcluster.Options{MemberCount: 1, Settings: settings, UsePreviousRelease: true})
 	revision := f.putKey("key", "value")
-	f.requireOutput("settings", "--feature-version", "5", f.formatEndpointsFlag())
-	f.requireOutput("restore", "--from", devcluster.StoreURL, "--store", "s3://tailrace/copy", "--revision", fmt.Sprint(revision), "--feature-version", "4")
+	f.Members[0].Upgrade()
 	restored := startRestored(t, f.Store, "--revision", fmt.Sprint(revision))
 	assert.Regexp(t, `(?i)feature.version\W+5\b`, restored.requireOutput("settings", restored.formatEndpointsFlag()))
 }

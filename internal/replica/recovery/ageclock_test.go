@@ -13,9 +13,9 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
-func (f *fixture) startAgeClockCluster(featureVersion uint64, memberCount int) {
+func (f *fixture) startAgeClockCluster(memberCount int) {
 	f.initialSettings, f.checkpointInterval = command.DefaultSettings(), 10*time.Minute
-	f.initialSettings.FeatureVersion, f.initialSettings.HistoryBytes = featureVersion, 1
+	f.initialSettings.HistoryBytes = 1
 	for range memberCount {
 		f.addMember()
 	}
@@ -32,7 +32,7 @@ func (f *fixture) restartWithDateOffsets(member *testMember, storeOffset, hostOf
 func TestAgeClockFollowsRealTimeFromBelow(t *testing.T) {
 	t.Parallel()
 	runSimulation(t, 1, 0, func(f *fixture) {
-		f.startAgeClockCluster(command.FeatureAgeClock, 3)
+		f.startAgeClockCluster(3)
 		start := f.Now()
 		for _, offset := range []time.Duration{0, 8 * time.Hour, -8 * time.Hour} {
 			f.restartWithDateOffsets(f.members[0], offset, 0)
@@ -48,7 +48,7 @@ func TestAgeClockFollowsRealTimeFromBelow(t *testing.T) {
 func TestOneWriteAgesHistoryByAWholeIdlePeriod(t *testing.T) {
 	t.Parallel()
 	runSimulation(t, 1, 0, func(f *fixture) {
-		f.startAgeClockCluster(command.FeatureAgeClock, 1)
+		f.startAgeClockCluster(1)
 		member := f.members[0]
 		f.overwriteKeyFor(10*time.Second, member)
 		f.sleepFor(f.initialSettings.HistoryRetention)
@@ -59,20 +59,17 @@ func TestOneWriteAgesHistoryByAWholeIdlePeriod(t *testing.T) {
 
 func TestAgeClockAddsNoEntry(t *testing.T) {
 	t.Parallel()
-	positions := map[uint64]uint64{}
-	for _, featureVersion := range []uint64{command.FeatureStrictApply, command.FeatureAgeClock} {
-		runSimulation(t, 1, 0, func(f *fixture) {
-			f.startAgeClockCluster(featureVersion, 1)
-			for range 20 {
-				f.overwriteKeyFor(time.Second, f.members[0])
-				f.sleepFor(time.Minute)
-			}
-			f.sleepFor(30 * time.Minute)
-			positions[featureVersion] = f.members[0].replica.State().Position()
-			t.Logf("feature version %d: %d entries, requests %v", featureVersion, positions[featureVersion], f.members[0].client.RequestCounts)
-		})
-	}
-	assert.Equal(t, positions[command.FeatureStrictApply], positions[command.FeatureAgeClock])
+	// A cluster at feature version 4, which has no age clock, took this many for the same calls.
+	const expectedEntryCount = 26
+	runSimulation(t, 1, 0, func(f *fixture) {
+		f.startAgeClockCluster(1)
+		for range 20 {
+			f.overwriteKeyFor(time.Second, f.members[0])
+			f.sleepFor(time.Minute)
+		}
+		f.sleepFor(30 * time.Minute)
+		assert.EqualValues(t, expectedEntryCount, f.members[0].replica.State().Position())
+	})
 }
 
 func TestStepOfBothClocksDoesNotShortenWindow(t *testing.T) {
@@ -92,7 +89,7 @@ func TestStepOfBothClocksDoesNotShortenWindow(t *testing.T) {
 func TestIdleClusterRecoversFromDateThatWasAhead(t *testing.T) {
 	t.Parallel()
 	runSimulation(t, 1, 0, func(f *fixture) {
-		f.startAgeClockCluster(command.FeatureAgeClock, 1)
+		f.startAgeClockCluster(1)
 		member := f.members[0]
 		f.restartWithDateOffsets(member, 365*24*time.Hour, 0)
 		machine, addedAt := member.replica.State(), f.bucket.Now()
@@ -118,7 +115,7 @@ func TestReadingsBoundTheTimeOfEachWrite(t *testing.T) {
 	const tolerance = 10 * time.Second
 	for seed := range uint64(4) {
 		runSimulation(t, seed, 0, func(f *fixture) {
-			f.startAgeClockCluster(command.FeatureAgeClock, 3)
+			f.startAgeClockCluster(3)
 			random := rand.New(rand.NewPCG(seed, 0))
 			offsets := []time.Duration{0, 20 * time.Second, -20 * time.Second, time.Hour, -time.Hour}
 			for round := range 8 {

@@ -107,7 +107,7 @@ const (
 	// FeatureOperator is the feature version from which Settings has an OperatorRole, and the state records who queued for a lock.
 	FeatureOperator = 5
 	// MinServingFeatureVersion is the lowest one at which a member serves clients. It applies older logs, and then raises the cluster.
-	MinServingFeatureVersion = FeatureStrictApply
+	MinServingFeatureVersion = 5
 	// FeatureVersion is the newest version of the apply rules that this build has.
 	FeatureVersion = 5
 )
@@ -159,7 +159,7 @@ func CheckServingVersion(featureVersion uint64) error {
 	} else if featureVersion <= FeatureVersion {
 		return nil
 	}
-	return fmt.Errorf("must be from %d to %d in this release, not %d: %s", MinServingFeatureVersion, FeatureVersion, featureVersion, reason)
+	return fmt.Errorf("must be %d in this release, not %d: %s", FeatureVersion, featureVersion, reason)
 }
 
 // FallbackSettings returns the settings of a cluster whose identity names none.

@@ -127,7 +127,7 @@ func (r *referenceMachine) applyCommand(c *command.Command, position uint64) {
 		r.correctTime(c.TimeCorrection)
 	}
 	name := c.Identity.User
-	if name == "" || r.isOutsideRequestWindow(c.RequestID) {
+	if name == "" || !c.Kind().IsFromClient() || r.isOutsideRequestWindow(c.RequestID) {
 		return
 	}
 	if _, isRepeated := r.effects[name]; !isRepeated {

@@ -158,9 +158,6 @@ func (w *simulatedCluster) runWorkloadWithFaults(ctx context.Context) {
 		w.startLeaseClients(ctx, group)
 	}
 	w.startBusyReaders(ctx, group)
-	if w.scenario.HasRaise {
-		group.Go(func() error { return w.runRaise(ctx) })
-	}
 	group.Go(func() error { return w.injectFaults(ctx, group) })
 	_ = group.Wait() // The tasks return only the error of ctx.
 	w.bucket.Faults, w.network.Faults, w.truncationFaultRate = simstore.Faults{}, simnetwork.Faults{}, 0

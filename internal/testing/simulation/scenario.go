@@ -19,9 +19,8 @@ import (
 // subset of the faults, because some faults hide the effects of others.
 type scenario struct {
 	MemberCount int
-	// FeatureVersion is the initial one. If HasRaise is set, an operator raises it to the newest.
+	// FeatureVersion is the initial one. The members raise it before they serve.
 	FeatureVersion uint64
-	HasRaise       bool
 	ZoneCount      int
 	// HasFollowers implies HasPeers.
 	HasPeers, HasFollowers bool
@@ -133,7 +132,6 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 		}
 	}
 	s.FeatureVersion = chooseOne[uint64](random, command.FeatureDeferredDeletion, command.FeatureStrictApply, command.FeatureVersion, command.FeatureVersion)
-	s.HasRaise = s.FeatureVersion < command.FeatureVersion && seed%3 != 0
 	if !s.IsTruncationFocused && s.Mistake.run == nil && random.IntN(8) == 0 {
 		s.focusOnLeases(random)
 	} else if s.HasPeers && s.MemberCount > 1 && s.Duration < time.Minute && random.IntN(3) == 0 {
@@ -156,13 +154,13 @@ func drawScenario(seed uint64, random *rand.Rand) scenario {
 	return s
 }
 
-// FirstDateJumpSeed begins the seeds in which the store's date jumps below command.FeatureAgeClock.
+// FirstDateJumpSeed begins the seeds in which the store's date jumps, in a cluster that begins below command.FeatureAgeClock.
 const FirstDateJumpSeed = 8_000_000_000
 
 // focusOnDateJumps leaves enough time between the jumps for a correction of the log's date.
 func (s *scenario) focusOnDateJumps() {
 	s.Faults = slices.DeleteFunc(listFaults(), func(candidate fault) bool { return candidate.name != dateJumpName })
-	s.FeatureVersion, s.HasRaise, s.Mistake = command.FeatureStrictApply, false, mistake{}
+	s.FeatureVersion, s.Mistake = command.FeatureStrictApply, mistake{}
 	s.Duration, s.MaxFaultInterval, s.MaxFaultDuration = time.Minute, 40*time.Second, 10*time.Second
 	s.ClientCount, s.MaxThinkTime = 2, time.Second
 }

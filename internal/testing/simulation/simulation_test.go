@@ -37,7 +37,6 @@ var expectedEvents = []string{
 	"apply: raise to feature version 4",
 	"apply: raise to feature version 5",
 	"apply: repeated request ID",
-	"apply: time correction",
 	"bucket: deleted position created again",
 	"bucket: entry above a vacant position",
 	"bucket: entry deleted",

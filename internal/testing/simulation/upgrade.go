@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
@@ -14,24 +13,7 @@ type upgradeGuard struct{}
 
 func (upgradeGuard) ListMembersWithout(context.Context, uint64) ([]string, error) { return nil, nil }
 
-func (upgradeGuard) ReportBlockers([]string) {}
-
-// runRaise raises the cluster to the newest feature version, as an operator does, at a random time among the faults.
-func (w *simulatedCluster) runRaise(ctx context.Context) error {
-	for w.oracle.reference.featureVersion < command.FeatureVersion {
-		if err := w.Sleep(ctx, time.Duration(w.Random.Int64N(int64(w.scenario.Duration/2)))); err != nil {
-			return err
-		}
-		chooseOne(w.Random, w.members...).process.call(ctx, func(ctx context.Context, g *generation) bool {
-			current := g.State().Settings()
-			raised := current
-			raised.FeatureVersion = command.FeatureVersion
-			_, err := g.Propose(ctx, command.Command{Settings: &raised, ExpectedSettings: current})
-			return err == nil
-		})
-	}
-	return nil
-}
+func (upgradeGuard) ReportBlockers([]string, error) {}
 
 // applyRaise restates the compare-and-swap of the settings, of which only the feature version changes in a run.
 func (r *referenceMachine) applyRaise(c *command.Command) {

@@ -48,11 +48,11 @@ type Options struct {
 	Faults      *devstore.Faults
 	SegmentSize uint64
 	ServeFlags  []string
-	// HasShortLeasePeriods gives the members of this build ShortFailoverPeriod and ShortReconnectPeriod.
+	// HasShortLeasePeriods gives the members ShortFailoverPeriod and ShortReconnectPeriod, which releases before 0.4 lack.
 	HasShortLeasePeriods bool
 	// Settings are the initial ones. The zero value selects the defaults.
 	Settings command.Settings
-	// IsMirrored keeps the log in devcluster.LogBuckets. It needs the development store and this build.
+	// IsMirrored keeps the log in devcluster.LogBuckets. It needs the development store, and Settings with UsePreviousRelease.
 	IsMirrored bool
 	// InitializedStore, if set, already holds a cluster at devcluster.StoreURL.
 	InitializedStore *teststore.Server
@@ -167,6 +167,9 @@ func (c *Cluster) shutDown() {
 	}
 	c.t.Logf("logs are kept in %s", filepath.Join(c.layout.Directory, "logs"))
 }
+
+// IsMirrored returns Options.IsMirrored.
+func (c *Cluster) IsMirrored() bool { return c.options.IsMirrored }
 
 // AddMember starts another member and does not wait for it.
 func (c *Cluster) AddMember() *Member {

@@ -46,7 +46,7 @@ func (m *Member) Start() {
 	spec := m.cluster.layout.NewMemberSpec(m.index, m.Address, m.ServeFlags)
 	spec.Environment = append(spec.Environment, m.cluster.Store.Environment...)
 	spec.Executable = m.Executable
-	if m.cluster.options.HasShortLeasePeriods && m.Executable == testtool.BuildTailrace(m.cluster.t) {
+	if m.cluster.options.HasShortLeasePeriods {
 		spec.Arguments = append(spec.Arguments, "--lease-failover-period", ShortFailoverPeriod.String(), "--lease-reconnect-period", ShortReconnectPeriod.String())
 	}
 	if m.cluster.Store.Devstore == nil {

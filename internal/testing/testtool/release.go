@@ -13,15 +13,18 @@ import (
 
 const (
 	// PreviousRelease is the release from which members upgrade to this build one at a time.
-	PreviousRelease = "0.3"
-	// FeatureVersion3Release writes data that this build opens. This build does not serve beside it.
+	PreviousRelease = "0.4"
+	// FeatureVersion4Release writes data that this build opens. This build does not serve beside it.
+	FeatureVersion4Release = "0.3"
+	// FeatureVersion3Release is like FeatureVersion4Release.
 	FeatureVersion3Release = "0.2"
 	// FeatureVersion2Release is like FeatureVersion3Release, and writes entries without predecessors.
 	FeatureVersion2Release = "0.1.2"
 )
 
 var releaseCommits = map[string]string{
-	PreviousRelease:        "83d10da0fea6b4d8d6af1e7d705ac3ba90b6d676",
+	PreviousRelease:        "29f3e88229745cf0e680cbde303c915802780507",
+	FeatureVersion4Release: "83d10da0fea6b4d8d6af1e7d705ac3ba90b6d676",
 	FeatureVersion2Release: "cc6ec30dd94cea476e4bf5b0f7b49b7cdf6b8ed9",
 	FeatureVersion3Release: "04ffa0f5ad071ae0f7232ac99bab2aae7fb1ab78",
 }
