@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -31,11 +32,19 @@ func ListFromBucket(ctx context.Context, source *replay.Source, directory string
 	if query.FirstRevision > 1 {
 		return replayChanges(ctx, source, directory, replay.Point{Revision: query.FirstRevision - 1, SelectsCheckpoint: true}, query)
 	}
+	visit, lastRevision := query.Visit, int64(0)
+	query.Visit = func(change Change) error {
+		lastRevision = change.Revision
+		return visit(change)
+	}
 	for first := (replay.Point{Time: query.Since, AcceptsEarlierState: true}); ; {
 		// The window's start moves on while a replay runs.
 		err := replayChanges(ctx, source, directory, first, query)
 		if !errors.Is(err, replay.ErrOutsideWindow) && !errors.Is(err, replay.ErrTruncated) {
 			return err
+		}
+		if lastRevision != 0 {
+			return fmt.Errorf("the recovery window has passed this list after revision %d (start it again with a later --since): %w", lastRevision, err)
 		}
 		start, startErr := source.FindWindowStart(ctx)
 		if startErr != nil || !start.Time.After(query.Since) || start.Position <= first.Position || !query.Until.IsZero() && start.Time.After(query.Until) {

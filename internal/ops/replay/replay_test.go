@@ -157,6 +157,32 @@ func (f *fixture) listChanges(since time.Time) (changes []string) {
 	return changes
 }
 
+func TestHistoryFailsIfTheWindowOvertakesIt(t *testing.T) {
+	t.Parallel()
+	const segmentCount = 200
+	f := newFixture(t, command.DefaultSettings())
+	since := f.now
+	f.appendPuts(segmentCount * segmentSize)
+	f.uploadCheckpoint()
+	f.appendPuts(2)
+	truncate := sync.OnceFunc(func() {
+		for segment := range segmentCount {
+			assert.NoError(t, f.bucket.Put(t.Context(), fmt.Sprintf("retired/%020d", segment), nil))
+		}
+	})
+	var revisions []int64
+	err := history.ListFromBucket(t.Context(), f.Source, t.TempDir(), history.Query{
+		Filter: replay.Filter{Keys: keyrange.Range{Key: []byte("key")}, Since: since},
+		Visit: func(change history.Change) error {
+			truncate()
+			revisions = append(revisions, change.Revision)
+			return nil
+		},
+	})
+	require.ErrorContains(t, err, "the recovery window has passed this list")
+	assert.EqualValues(t, len(revisions)+1, revisions[len(revisions)-1], "no revision is skipped")
+}
+
 func TestHistoryStartsWithTheWindow(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, command.DefaultSettings())
