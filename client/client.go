@@ -105,6 +105,8 @@ func DialOptions(options Options) []grpc.DialOption {
 		grpc.WithStatsHandler(headerObserver{}),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
+		// After 30 idle minutes gRPC would replace the balancer, which knows the selected cluster and its former names.
+		grpc.WithIdleTimeout(0),
 		// clientv3's resolver would otherwise select plain round robin.
 		grpc.WithDisableServiceConfig(),
 		grpc.WithDefaultServiceConfig(config.formatServiceConfig()),

@@ -68,3 +68,25 @@ func TestClusterThatListsSlowEndpointOfAnotherWinsNoTie(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+// gRPC's default idle timeout is 30 minutes.
+func TestIdleClientKeepsRenamedCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var name atomic.Value
+		name.Store("old")
+		server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+			if method, _ := grpc.Method(stream.Context()); method == pb.KV_Put_FullMethodName {
+				return stream.SendMsg(new(pb.PutResponse))
+			}
+			_ = stream.SetHeader(metadata.Pairs(client.ClusterNameKey, name.Load().(string)))
+			return stream.SendMsg(&pb.ResponseHeader{ClusterId: 1, MemberId: 1})
+		}))
+		etcd := connectInMemory(t, client.Options{ClusterName: "old"}, []*grpc.Server{server})
+		testassert.RequireOK(etcd.Put(t.Context(), "key", "value"))(t)
+		name.Store("new")
+		time.Sleep(2 * time.Hour)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		testassert.RequireOK(etcd.Put(ctx, "key", "value"))(t)
+	})
+}
