@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -113,11 +114,12 @@ func (c *failoverConn) selectCluster() {
 			c.configuredClusterIDs[m.member.address] = m.clusterID
 		}
 	}
-	if !time.Now().Before(c.selectionDeadline) {
-		pendingCount = 0
-	}
 	endpointCounts := c.countEndpoints()
 	leadingID, margin := findLeadingCluster(endpointCounts)
+	// A restore shares the name of its source, but no other cluster has a required ID.
+	if !time.Now().Before(c.selectionDeadline) || c.config.Load().ClusterName == strconv.FormatUint(leadingID, 16) {
+		pendingCount = 0
+	}
 	if margin > pendingCount && leadingID != c.majorityID {
 		c.majorityID, c.replacementID = leadingID, 0
 	}

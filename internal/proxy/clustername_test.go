@@ -78,3 +78,11 @@ func TestCallsStartOnceClusterIsNamedAndSurviveRenaming(t *testing.T) {
 		require.Equal(t, 1, sendPut(t, conn, time.Second))
 	})
 }
+
+func TestFirstCallWithClusterIDDoesNotWaitForSilentEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, members := startNamedNetwork(t)
+		members[1].pauseCalls(time.Minute)
+		require.Equal(t, 1, sendPut(t, network.startProxy(newNamedConfig("1"), "a", "b"), 500*time.Millisecond))
+	})
+}

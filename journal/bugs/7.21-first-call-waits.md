@@ -1,6 +1,6 @@
 # 7.21 The first calls wait 2 s if half of the endpoints are silent
 
-Status: open; no fix is possible
+Status: fixed for a client that names its cluster by ID; no fix is possible for the others
 
 ## Found by
 
@@ -16,7 +16,9 @@ One of two endpoints dropped packets. The first call of 5 of 5 new Go clients mi
 
 ## Fix
 
-None. Until the silent endpoint answers, the client has the same responses as from another cluster beside a slow member of its own. Without the wait, up to 20 of 60 puts were acknowledged in that other cluster. A wait that follows the call's deadline was rejected for that reason.
+A client whose `ClusterName` is a cluster ID no longer waits, because no other cluster can match. A name does not suffice: a restore has that of its source, and both may run.
+
+For the others, a second reading confirmed this argument. Until the silent endpoint answers, the client has the same responses as from another cluster beside a slow member of its own. Without the wait, up to 20 of 60 puts were acknowledged in that other cluster. A wait that follows the call's deadline was rejected for that reason.
 
 Take the endpoints A and B, and a first call with a deadline below 2 s. A answers at once, and B is silent until after that deadline.
 
@@ -40,7 +42,7 @@ None.
 
 ## Test
 
-`TestFirstCallDoesNotWaitForSilentEndpoint` in `internal/proxy` is expected to fail. `TestClusterThatListsSlowEndpointOfAnotherWinsNoTie` in `client` fails with the attempt.
+`TestFirstCallWithClusterIDDoesNotWaitForSilentEndpoint`. `TestFirstCallDoesNotWaitForSilentEndpoint` in `internal/proxy` is expected to fail. `TestClusterThatListsSlowEndpointOfAnotherWinsNoTie` in `client` fails with the attempt.
 
 ## Testers' runs
 
