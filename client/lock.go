@@ -87,13 +87,16 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 				return err
 			}
 			if isSingleAttempt {
-				return finishSingleAttempt(ctx, member, err)
+				return finishSingleAttempt(ctx, selected, err)
 			}
-			attempts, selected = append(attempts, attempt), &selection{avoided: member, needsDescription: true}
-			// Only the proxy's member has failed. Another proxy may be silent too, and would never confirm the attempt.
+			next := &selection{avoided: member, needsDescription: true}
+			// A silent proxy would never confirm the attempt, so the call could not leave it.
 			if len(trailer[LockSingleAttemptKey]) > 0 {
-				selected.preferred = member
+				next.preferred = member
+			} else if isConfirmed {
+				next.preferred = findLockTarget(ctx, selected)
 			}
+			attempts, selected = append(attempts, attempt), next
 		}
 		if hasNewToken {
 			selected.avoided = nil
@@ -130,17 +133,26 @@ func confirmSingleAttempt(ctx context.Context, selected *selection, isRepeatable
 	}
 }
 
-// finishSingleAttempt returns an error after which the proxy's caller makes the next attempt. That one should avoid member.
-func finishSingleAttempt(ctx context.Context, member *memberHealth, err error) error {
-	// Only this error shows that the proxy still reaches another member.
-	if errors.Is(err, errMemberUnhealthy) {
+// findLockTarget returns another endpoint than that of failed which can take over the call and passes a probe, or nil.
+func findLockTarget(ctx context.Context, failed *selection) *memberHealth {
+	conn := failed.conn.Load()
+	others := slices.DeleteFunc(conn.shuffleOtherMembers(failed.health.Load()), func(other readyMember) bool {
+		return other.health.getStatus(time.Time{}).description == description{}
+	})
+	target, _ := findReadyMember(metadata.NewOutgoingContext(ctx, nil), others, conn.config.Load().ProbeInterval)
+	return target
+}
+
+// finishSingleAttempt returns an error after which the proxy's caller makes the next attempt. That one should avoid the member of failed.
+func finishSingleAttempt(ctx context.Context, failed *selection, err error) error {
+	if errors.Is(err, errMemberUnhealthy) || findLockTarget(ctx, failed) != nil {
 		_ = grpc.SetTrailer(ctx, metadata.Pairs(LockSingleAttemptKey, "true")) // Without it, the caller avoids this proxy.
 	}
 	if errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 		return errMemberUnhealthy
 	}
 	if classifyOutcome(err) == unknownOutcome {
-		member.observeFailure(time.Now())
+		failed.health.Load().observeFailure(time.Now())
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,12 +18,18 @@ import (
 
 // startProxies starts two endpoints without the probe. The first offeringCount offer client.LockSingleAttemptKey.
 func startProxies(t *testing.T, offeringCount int) (*grpc.ClientConn, chan heldCall) {
+	conn, _, calls := startOfferingProxies(t, 2, offeringCount)
+	return conn, calls
+}
+
+func startOfferingProxies(t *testing.T, proxyCount, offeringCount int) (_ *grpc.ClientConn, proxies []*probedMember, _ chan heldCall) {
 	calls := make(chan heldCall, 16)
 	var servers []*grpc.Server
-	for index := range 2 {
+	for index := range proxyCount {
 		proxy := &probedMember{calls: calls}
+		proxies = append(proxies, proxy)
 		servers = append(servers, grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
-			if index < offeringCount {
+			if method, _ := grpc.MethodFromServerStream(stream); index < offeringCount && strings.HasSuffix(method, "/Probe") {
 				stream.SetTrailer(metadata.Pairs(client.LockSingleAttemptKey, "true"))
 			}
 			return proxy.serveCall(nil, stream)
@@ -30,7 +37,7 @@ func startProxies(t *testing.T, offeringCount int) (*grpc.ClientConn, chan heldC
 	}
 	conn := connectInMemory(t, client.Options{}, servers).ActiveConnection()
 	time.Sleep(5 * time.Second)
-	return conn, calls
+	return conn, proxies, calls
 }
 
 func confirmAttempt(t *testing.T, call heldCall) {
@@ -132,14 +139,37 @@ func (r *trailerRecorder) SetTrailer(trailer metadata.MD) error {
 	return nil
 }
 
-func TestProxyKeepsNoCallerWithoutAnotherHealthyMember(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		conn, _, calls := startProbedCluster(t, true)
-		var caller trailerRecorder
-		ctx := grpc.NewContextWithServerTransportStream(t.Context(), &caller)
-		result := startLock(metadata.AppendToOutgoingContext(ctx, client.LockAttemptsKey, "first", client.LockSingleAttemptKey, "true"), conn)
-		(<-calls).result <- rpctypes.ErrGRPCStopped
-		require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
-		require.NotContains(t, caller.trailer, client.LockSingleAttemptKey)
-	})
+func TestProxyKeepsCallerOnlyWithAnotherHealthyMember(t *testing.T) {
+	for _, areOthersHealthy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			conn, members, calls := startProbedCluster(t, true)
+			var caller trailerRecorder
+			ctx := grpc.NewContextWithServerTransportStream(t.Context(), &caller)
+			result := startLock(metadata.AppendToOutgoingContext(ctx, client.LockAttemptsKey, "first", client.LockSingleAttemptKey, "true"), conn)
+			call := <-calls
+			for _, member := range members {
+				member.isSilent.Store(!areOthersHealthy && member != call.member)
+			}
+			call.result <- rpctypes.ErrGRPCStopped
+			require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
+			require.Equal(t, areOthersHealthy, len(caller.trailer[client.LockSingleAttemptKey]) > 0)
+		})
+	}
+}
+
+func TestLockMovesToProxyThatAnswers(t *testing.T) {
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			conn, proxies, calls := startOfferingProxies(t, 3, 3)
+			startLock(t.Context(), conn)
+			first := <-calls
+			confirmAttempt(t, first)
+			silent := proxies[(slices.Index(proxies, first.member)+1)%len(proxies)]
+			silent.pausedUntil.Store(time.Now().Add(time.Hour).UnixNano())
+			first.result <- rpctypes.ErrGRPCStopped
+			time.Sleep(time.Second)
+			require.Len(t, calls, 1)
+			require.NotSame(t, first.member, (<-calls).member)
+		})
+	}
 }

@@ -232,7 +232,7 @@ func (m *monitor) checkMember(ctx context.Context, timeout time.Duration, renews
 			other.health.markSuspected(startTime)
 		}
 	}
-	other := m.probeOthers(ctx, others)
+	_, other := findReadyMember(ctx, others, m.interval)
 	if renewsReference {
 		m.reference = other
 	}
@@ -260,32 +260,36 @@ func (c *failoverConn) shuffleOtherMembers(own *memberHealth) (others []readyMem
 	return others
 }
 
-// probeOthers returns the first result of a ready member, or the zero value. It asks
+// findReadyMember returns the first of others that passes a probe, or zero values. It asks
 // one member, and further ones only while none has answered.
-func (m *monitor) probeOthers(ctx context.Context, others []readyMember) probeResult {
+func findReadyMember(ctx context.Context, others []readyMember, timeout time.Duration) (*memberHealth, probeResult) {
+	type answer struct {
+		probeResult
+		health *memberHealth
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan probeResult, len(others))
+	results := make(chan answer, len(others))
 	for runningCount := 0; runningCount > 0 || len(others) > 0; {
 		var next <-chan time.Time
 		if len(others) > 0 {
 			other := others[0]
 			go func() {
-				result := other.sendProbe(ctx, m.interval)
+				result := other.sendProbe(ctx, timeout)
 				if result.hasAnswered {
 					other.health.observeMessage(time.Now())
 				}
-				results <- result
+				results <- answer{result, other.health}
 			}()
-			others, runningCount, next = others[1:], runningCount+1, time.After(m.interval/8)
+			others, runningCount, next = others[1:], runningCount+1, time.After(timeout/8)
 		}
 		select {
 		case result := <-results:
 			if runningCount--; result.isReady {
-				return result
+				return result.health, result.probeResult
 			}
 		case <-next:
 		}
 	}
-	return probeResult{}
+	return nil, probeResult{}
 }

@@ -1,6 +1,6 @@
 # 7.34 The Go client's waiting Lock calls fail with their proxy
 
-Status: partly fixed. The failure of a proxy is fixed; that of a member beside a silent proxy is a regression, and the attempt at it caused a worse one
+Status: fixed
 
 ## Found by
 
@@ -22,20 +22,23 @@ Its list is thus complete, as in a direct call. Members are unchanged, and so ar
 
 The first version caused a regression, which an independent tester (a model) of the fix found. After a member's failure the client avoided its healthy proxy. If the other proxy was silent, as after the loss of a host, 4 of 12 calls failed after 32 s.
 The proxy now repeats the key in the trailer when its member is unhealthy while another passes a probe, and the client then stays with that proxy.
-A version that did so after any failure kept waiting calls on a proxy that had lost every member, as another independent tester (a model) showed (`TestProxyKeepsNoCallerWithoutAnotherHealthyMember`).
+A version that did so after any failure kept waiting calls on a proxy that had lost every member, as another independent tester (a model) showed (`TestProxyKeepsCallerOnlyWithAnotherHealthyMember`).
+
+A killed member ends the attempt before any probe, so the call still moved to the silent proxy, and failed after 32 s. After any failed attempt the proxy now probes its other members, and sets the trailer if one is ready.
+A client that must leave a proxy probes the others in the same way, and prefers the first that answers.
 
 ## Cost
 
 Such a client also makes the failovers between members. If it moves to a proxy that has not yet noticed a paused member, the call waits for that proxy's probe too.
 The caller usually loses its turn when a proxy is killed, because the member withdraws the key. A call still fails if its proxy ends before the confirmation, or is of release 0.2.
-A call whose member is killed while the other proxy is silent moves to that proxy, and fails after 32 s; with proxies of 0.2 it succeeds. `TestLockOfGoClientStaysWithProxyWhoseMemberIsKilled` is expected to fail.
-The fix stays, because the old bug takes one fault and this takes two.
+Such a failover takes one more round trip, or a probe interval if all others are silent.
 
 ## Test
 
 `TestLockOfGoClientFailsOverBetweenProxies` and `TestLockOfGoClientFailsOverBetweenMembersAndThenProxies` in `tests/proxy`, on real processes, and those of `client/lockproxy_test.go`.
 The first now calls with `WaitForReady`, as `clientv3` does, because its second proxy has only just started and may not be connected yet.
 `TestLockOfGoClientStaysWithProxyWhoseMemberFails` covers the regression. In the tester's case no call fails (two runs).
+`TestLockOfGoClientStaysWithProxyWhoseMemberIsKilled` and `TestLockMovesToProxyThatAnswers` cover the probes.
 
 ## Testers' runs
 

@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"github.com/google/uuid"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -75,7 +73,7 @@ func TestLockOfGoClientStaysWithProxyWhoseMemberFails(t *testing.T) {
 }
 
 func TestLockOfGoClientStaysWithProxyWhoseMemberIsKilled(t *testing.T) {
-	assert.NoError(knownbug.ExpectFailure(t, "7.34"), lockBesideSilentProxy(t, (*testcluster.Member).Kill))
+	require.NoError(t, lockBesideSilentProxy(t, (*testcluster.Member).Kill))
 }
 
 // lockBesideSilentProxy returns the error of a waiting Lock after failMember has run on its member.
