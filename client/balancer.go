@@ -55,7 +55,7 @@ func (failoverBuilder) ParseConfig(text json.RawMessage) (serviceconfig.LoadBala
 }
 
 func (failoverBuilder) Build(conn balancer.ClientConn, options balancer.BuildOptions) balancer.Balancer {
-	wrapped := &failoverConn{ClientConn: conn, watchTargets: make(chan *memberHealth, maxMovingWatchCount), seed: maphash.MakeSeed()}
+	wrapped := &failoverConn{ClientConn: conn, buildOptions: options, watchTargets: make(chan *memberHealth, maxMovingWatchCount), seed: maphash.MakeSeed()}
 	wrapped.configuredClusterIDs, wrapped.isUnrelatedCluster, wrapped.highestRevisions = map[string]uint64{}, map[uint64]bool{}, map[uint64]int64{}
 	wrapped.isNamedCluster = map[uint64]bool{}
 	wrapped.ctx, wrapped.cancel = context.WithCancel(context.Background())
@@ -95,6 +95,11 @@ type failoverConn struct {
 	// seed makes the streams of one member take the same decision about a move.
 	seed maphash.Seed
 
+	buildOptions balancer.BuildOptions
+	// meters has the *responseMeter of each ready balancer.SubConn. They all add to receivedBytes.
+	meters        sync.Map
+	receivedBytes atomic.Int64
+
 	mutex sync.Mutex
 	// state is the last one of endpointsharding.
 	state    balancer.State
@@ -127,7 +132,9 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 		}
 		current := c.monitors[picked.SubConn]
 		if current == nil {
-			current = c.startMonitor(readyMember{picked.SubConn, address, newMemberHealth()}, endpoint)
+			health := newMemberHealth()
+			health.meter = c.getMeter(picked.SubConn)
+			current = c.startMonitor(readyMember{picked.SubConn, address, health}, endpoint)
 		}
 		delete(c.monitors, picked.SubConn)
 		monitors[picked.SubConn] = current

@@ -34,6 +34,7 @@ const (
 type memberHealth struct {
 	// wakeup tells the monitor that the member has failed, is slow or silent, or has a new stream.
 	wakeup chan struct{}
+	meter  *responseMeter
 
 	mutex       sync.Mutex
 	description description

@@ -216,6 +216,13 @@ type callCopy struct {
 	err       error
 }
 
+// isAtOnlyProxy reports a copy that its proxy repeats itself. That proxy sends no header while it receives
+// a response, so another attempt would make it request a second one over the same link.
+func (c *callCopy) isAtOnlyProxy() bool {
+	health := c.health.Load()
+	return health != nil && health.getStatus(time.Time{}).offersSingleAttempt && !c.conn.Load().picker.Load().hasSeveralEndpoints
+}
+
 // invoke runs one attempt of a call, on one member or two, and returns the member of the first copy.
 // It takes the first success or recorded error. It returns a refusal only if every copy was
 // refused, because a member can refuse a write that another one has applied.
@@ -229,14 +236,12 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		copyTimeout, extensionCount = outageTimeoutFactor*timeout, outageTimeoutFactor-1
 	}
 	deadline, hasDeadline := ctx.Deadline()
-	if outlastsTimeout = outlastsTimeout && hasDeadline && time.Until(deadline) > timeout; outlastsTimeout {
-		copyTimeout = time.Until(deadline)
-	}
+	outlastsTimeout = outlastsTimeout && (!hasDeadline || time.Until(deadline) > timeout)
 	var timedOut <-chan time.Time
-	if copyTimeout > timeout {
+	if outlastsTimeout || copyTimeout > timeout {
 		timedOut = time.After(timeout)
 	}
-	attemptCtx, cancel := context.WithTimeout(ctx, copyTimeout)
+	attemptCtx, cancel := newAttemptContext(ctx, copyTimeout, outlastsTimeout)
 	defer func() {
 		if late == nil {
 			cancel()
@@ -292,6 +297,9 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 				cancel()
 				continue
 			}
+			if first.isAtOnlyProxy() {
+				continue
+			}
 			mayHaveApplied := classifyOutcome(result) == unknownOutcome
 			result = status.FromContextError(context.DeadlineExceeded).Err()
 			for _, c := range running {
@@ -323,6 +331,13 @@ func (h *hedger) invoke(ctx context.Context, kind callKind, timeout time.Duratio
 		}
 	}
 	return first.health.Load(), nil, result
+}
+
+func newAttemptContext(ctx context.Context, timeout time.Duration, outlastsTimeout bool) (context.Context, context.CancelFunc) {
+	if outlastsTimeout {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, timeout)
 }
 
 // checkForUnhealthyMembers reports whether each copy waits for an unhealthy member. It starts

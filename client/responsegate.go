@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,28 +14,30 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// Transfers are sampled at a twentieth of their time, within these limits.
+const (
+	minSampleInterval = 50 * time.Millisecond
+	maxSampleInterval = 250 * time.Millisecond
+)
+
 var errDuplicateResponse = errors.New("another copy of the call is receiving its response")
 
-// responseGate suspends the other copies of a hedged call while one receives its response.
-// Copies of a large response would share the client's link, and none would arrive by the deadline.
+// responseGate suspends the other copies of a hedged call while one receives its response. Copies of a large
+// response would share the client's link, and none would arrive by the deadline. Only a second transfer
+// shows whether a slow link is the member's own, so a late one gets a competitor until one of them is better.
 type responseGate struct {
 	kind callKind
 	send func(context.Context, proto.Message) error
 
-	mutex    sync.Mutex
-	transfer *responseTransfer
+	mutex     sync.Mutex
+	transfers []*responseTransfer
+	// needsAlternative admits one more transfer, and hasPermit one more request.
+	needsAlternative, hasPermit bool
+	// sampled is closed after the next sample. It is nil while none are taken, as for a call with one copy.
+	sampled chan struct{}
 }
 
-// responseTransfer is a response whose header has arrived.
-type responseTransfer struct {
-	selected *selection
-	deadline time.Time
-	// ctx ends once the other copies may run. Its end does not cancel the transfer.
-	ctx     context.Context
-	release context.CancelFunc
-}
-
-// sendCopy needs a ctx with a deadline and a selection, which is canceled when its attempt ends.
+// sendCopy needs a ctx with a selection, which is canceled when its attempt ends.
 func (g *responseGate) sendCopy(ctx context.Context, response proto.Message) error {
 	for isRepeated := false; ; isRepeated = true {
 		if g.waitForTransfer(ctx); ctx.Err() != nil {
@@ -57,21 +60,68 @@ func (g *responseGate) sendCopy(ctx context.Context, response proto.Message) err
 	}
 }
 
-// waitForTransfer also returns once the member of the transfer is unhealthy, or ctx has ended.
+// waitForTransfer returns once no transfer runs, all need an alternative, or ctx has ended.
 func (g *responseGate) waitForTransfer(ctx context.Context) {
 	g.mutex.Lock()
-	transfer := g.transfer
-	g.mutex.Unlock()
-	if transfer == nil || transfer.ctx.Err() != nil {
-		return
-	}
-	if health := transfer.selected.health.Load(); health != nil {
-		health.addStream(transfer.ctx, func(error) { transfer.release() }, nil)
+	defer g.mutex.Unlock()
+	for g.removeEndedTransfers(); len(g.transfers) > 0 && !g.hasPermit && ctx.Err() == nil; g.removeEndedTransfers() {
+		g.startSampling()
+		sampled, ended := g.sampled, g.transfers[0].ctx.Done()
+		g.mutex.Unlock()
 		select {
 		case <-ctx.Done():
-		case <-transfer.ctx.Done():
+		case <-sampled:
+		case <-ended:
+		}
+		g.mutex.Lock()
+	}
+	g.hasPermit = false
+}
+
+func (g *responseGate) removeEndedTransfers() {
+	g.transfers = slices.DeleteFunc(g.transfers, func(t *responseTransfer) bool { return t.ctx.Err() != nil })
+}
+
+// startSampling needs g.mutex and a transfer.
+func (g *responseGate) startSampling() {
+	if g.sampled != nil {
+		return
+	}
+	g.sampled = make(chan struct{})
+	for _, t := range g.transfers {
+		t.takeSample()
+	}
+	interval := min(max(time.Until(g.transfers[0].expectedEndTime)/20, minSampleInterval), maxSampleInterval)
+	var sample func()
+	sample = func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		close(g.sampled)
+		g.removeEndedTransfers()
+		g.compareTransfers()
+		if g.sampled = nil; len(g.transfers) > 0 {
+			g.sampled = make(chan struct{})
+			time.AfterFunc(interval, sample)
 		}
 	}
+	time.AfterFunc(interval, sample)
+}
+
+// compareTransfers samples the transfers, and cancels each that is worse than another.
+func (g *responseGate) compareTransfers() {
+	for _, t := range g.transfers {
+		t.takeSample()
+	}
+	for _, t := range g.transfers {
+		for _, other := range g.transfers {
+			if other != t && t.ctx.Err() == nil && other.ctx.Err() == nil && t.isBetterThan(other) {
+				other.cancel(errDuplicateResponse)
+				t.wonRate, _, _ = t.getRates()
+			}
+		}
+	}
+	g.needsAlternative = !slices.ContainsFunc(g.transfers, func(t *responseTransfer) bool { return t.ctx.Err() == nil && !t.needsAlternative() })
+	g.hasPermit = g.needsAlternative
 }
 
 type gatedCopyKey struct{}
@@ -83,16 +133,24 @@ type gatedCopy struct {
 }
 
 func (c *gatedCopy) observeHeader() {
-	g, selected := c.gate, c.ctx.Value(selectionKey{}).(*selection)
+	g, health := c.gate, c.ctx.Value(selectionKey{}).(*selection).health.Load()
+	if health == nil { // The caller has replaced the balancer.
+		return
+	}
+	transfer := newResponseTransfer(c.ctx, c.cancel, health.meter)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.removeEndedTransfers()
 	// An attempt with an earlier deadline may time out within its response, so it does not displace this copy.
-	if deadline, _ := c.ctx.Deadline(); g.transfer == nil || g.transfer.ctx.Err() != nil || deadline.After(g.transfer.deadline) {
-		// The slow link may be the member's own, so the last third of the time is left to another member.
-		g.transfer = &responseTransfer{selected: selected, deadline: deadline}
-		g.transfer.ctx, g.transfer.release = context.WithTimeout(c.ctx, time.Until(deadline)/3*2)
-	} else if g.transfer.selected != selected {
+	if !g.needsAlternative && slices.ContainsFunc(g.transfers, func(t *responseTransfer) bool { return t.ctx != c.ctx && !t.deadline.Before(transfer.deadline) }) {
 		c.cancel(errDuplicateResponse)
+		return
+	}
+	g.needsAlternative, g.hasPermit = false, false
+	if g.transfers = append(g.transfers, transfer); g.sampled != nil {
+		transfer.takeSample()
+	} else if len(g.transfers) > 1 {
+		g.startSampling()
 	}
 }
 

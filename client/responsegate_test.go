@@ -168,7 +168,7 @@ func TestLargeResponseArrivesByDeadlineWhileItDelaysProbes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, etcd := connectOverLink(t, &sharedLink{probeInterval: 200 * time.Millisecond, probeLatency: 500 * time.Millisecond}, 5*time.Second)
 		_, err := etcd.Get(ctx, "key")
-		assert.NoError(knownbug.ExpectFailure(t, "7.38"), err)
+		require.NoError(t, err)
 	})
 }
 
@@ -176,6 +176,78 @@ func TestLargeResponseArrivesByDeadlineDespiteSlowMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, etcd := connectOverLink(t, &sharedLink{hasSeparateLinks: true, firstMemberDelay: 100 * time.Millisecond}, 5*time.Second)
 		_, err := etcd.Get(ctx, "key")
-		assert.NoError(knownbug.ExpectFailure(t, "7.44"), err)
+		require.NoError(t, err)
 	})
+}
+
+func TestLargeResponseArrivesByDeadlineDespitePausedMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, etcd := connectOverLink(t, &sharedLink{probeInterval: 5 * time.Second, firstMemberDelay: time.Hour}, 5*time.Second)
+		testassert.RequireOK(etcd.Get(ctx, "key"))(t)
+	})
+}
+
+// These calls leave no time on the link for a second copy.
+func TestLargeResponsesAreRequestedOnceWithoutFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		callCount int
+		timeout   time.Duration
+	}{
+		"tight deadline":   {1, 3100 * time.Millisecond},
+		"concurrent calls": {2, 6200 * time.Millisecond},
+		"no deadline":      {1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				link := new(sharedLink)
+				ctx, etcd := connectOverLink(t, link, test.timeout)
+				if test.timeout == 0 {
+					ctx = t.Context()
+				}
+				results := make(chan error, test.callCount)
+				for range test.callCount {
+					go func() {
+						_, err := etcd.Get(ctx, "key")
+						results <- err
+					}()
+				}
+				for range test.callCount {
+					require.NoError(t, <-results)
+				}
+				require.EqualValues(t, test.callCount, link.callCount.Load())
+			})
+		})
+	}
+}
+
+// The link is shared with other traffic for 1.5 s, so the response seems to be late, and gets a competitor.
+func TestCompetingCopyOnSharedLinkIsCanceled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := new(sharedLink)
+		ctx, etcd := connectOverLink(t, link, 5500*time.Millisecond)
+		go func() {
+			for range 15 {
+				link.semaphore <- struct{}{}
+				time.Sleep(100 * time.Millisecond)
+				<-link.semaphore
+			}
+		}()
+		testassert.RequireOK(etcd.Get(ctx, "key"))(t)
+		require.Greater(t, link.callCount.Load(), int64(1))
+	})
+}
+
+// A proxy sends its header only after it has received the whole response.
+func TestSlowCallIsSentOnceToProxies(t *testing.T) {
+	countCalls := func(proxyCount int) (callCount int) {
+		synctest.Test(t, func(t *testing.T) {
+			conn, _, calls := startOfferingProxies(t, proxyCount, proxyCount)
+			go func() { _, _ = pb.NewKVClient(conn).Range(t.Context(), new(pb.RangeRequest)) }()
+			time.Sleep(5 * time.Second)
+			callCount = len(calls)
+		})
+		return callCount
+	}
+	require.Equal(t, 1, countCalls(1))
+	assert.Equal(knownbug.ExpectFailure(t, "7.38"), 1, countCalls(2))
 }

@@ -1,6 +1,6 @@
 # 7.38 Hedges and retries made a large read time out
 
-Status: open; fixed except on links that delay probes by over the probe interval, where a further attempt failed
+Status: fixed, except for a Go client with several proxies
 
 ## Found by
 
@@ -16,21 +16,22 @@ Neither the hedge nor the attempt timeout knew that the response was arriving, s
 
 ## Fix
 
-Once one copy has its response header, the call's further copies wait, and one whose header arrives later is canceled. They run once the first one fails, its member is unhealthy, or it has used two thirds of its remaining time. The same holds for writes with a large response.
+Once one copy has its response header, the call's further copies wait, and one whose header arrives later is canceled. The same holds for writes with a large response.
 
-An independent tester (a model) of the fix found what remains. At 20 Mbit/s the proxy's probe of 200 ms waits behind the response, so the member counts as unhealthy and the other copies run: 0 of 8 reads of 7 MB met a deadline of 5 s. With `--probe-interval 1s`, 4 of 4 did.
-Waiting for a slower probe would worsen [7.44](7.44-suspended-hedge-misses-deadline.md), whose file has a failed attempt at both.
+In the first version they ran once the member failed a probe, or after two thirds of the remaining time. At 20 Mbit/s the proxy's probe of 200 ms waits behind the response, so 0 of 8 reads of 7 MB met a deadline of 5 s. It also caused [7.44](7.44-suspended-hedge-misses-deadline.md).
+They now follow [the progress of the response](../response-progress.md).
+
+A proxy sends its header only after it has the whole response, so a Go client's further attempts made it request more copies. The client now makes none while it waits for a proxy that is its only endpoint.
+With several proxies it still does, because it cannot tell a long transfer from a proxy that has lost its members. A header that the proxy sends early could tell it that, and was not tried.
 
 ## Cost
 
-A member that pauses within a response delays that call by about two probe intervals (2 s), unless other calls find it silent first, instead of by the hedge delay. One that sends slowly but passes probes leaves another member only the last third of the deadline.
-Each hedged call has one more timer, and the connection has a gRPC stats handler (not timed).
-Without a deadline, the Go client still cancels an attempt at its timeout, which doubles until the response fits.
+See that file.
 
 ## Test
 
-`TestLargeResponseArrivesByDeadline`, `TestLargeResponseOfWriteArrivesByDeadline`, `TestWriteHasUnknownOutcomeIfItsSuspendedCopyIsRefused`. In the tester's case on real processes, 10 of 10 reads succeed, and each transfers the response about once.
-`TestLargeResponseArrivesByDeadlineWhileItDelaysProbes` is expected to fail.
+`TestLargeResponseArrivesByDeadline`, `TestLargeResponseArrivesByDeadlineWhileItDelaysProbes`, `TestLargeResponsesAreRequestedOnceWithoutFault`, `TestLargeResponseOfWriteArrivesByDeadline`, `TestWriteHasUnknownOutcomeIfItsSuspendedCopyIsRefused`.
+The part of `TestSlowCallIsSentOnceToProxies` with two proxies is expected to fail.
 
 ## Testers' runs
 

@@ -1,6 +1,6 @@
 # 7.44 A large read misses its deadline if its member slows or pauses within the response
 
-Status: open; an attempt failed and was undone
+Status: fixed, at the second attempt
 
 ## Found by
 
@@ -17,18 +17,20 @@ While a response arrives, the hedge waits until the member fails a probe, or for
 
 ## Fix
 
-None. The client cannot tell a member's slow link from its own, and gRPC reports no progress within a message.
-An attempt read each response's size and progress from the HTTP/2 frames, and released the other copies once its rate would miss the deadline. The two cases then passed 15 of 16 and 6 of 6 reads, and that of 7.38 passed 4 of 4.
-But an independent tester (a model) of it showed a regression without any fault: two concurrent reads of 18 and 4 MB at 50 Mbit/s failed 3 of 3 times, because a shared link looks like a slow member. It also wrapped every connection through a deprecated option of gRPC, so all of it was undone.
-The fix for 7.38 stays, because that bug is worse: it needs no fault, and fails every such read.
+The copies follow [the progress of the response](../response-progress.md).
+
+## Failed attempt
+
+The first one also read each response's size and progress from the HTTP/2 frames, and released the other copies once its connection's rate would miss the deadline. The two cases then passed 15 of 16 and 6 of 6 reads.
+But an independent tester (a model) of it showed a regression without any fault: two concurrent reads of 18 and 4 MB at 50 Mbit/s failed 3 of 3 times, because a shared link looks like a slow member, and a released copy was never canceled.
 
 ## Cost
 
-The caller must read again, or allow over three times the transfer time.
+See that file.
 
 ## Test
 
-`TestLargeResponseArrivesByDeadlineDespiteSlowMember` is expected to fail. Its read succeeds without the fix for 7.38.
+`TestLargeResponseArrivesByDeadlineDespiteSlowMember` and `TestLargeResponseArrivesByDeadlineDespitePausedMember`. `TestLargeResponsesAreRequestedOnceWithoutFault` covers the regression.
 
 ## Testers' runs
 
