@@ -47,12 +47,15 @@ func (c *candidate) formatKey() string { return fmt.Sprintf("%s/%x", c.name, c.s
 
 // acquire runs attempt, which sets createRevision and header once key is the owner.
 func (c *candidate) acquire(ctx context.Context, attempt func() error) (err error) {
+	if err := c.adoptCleanup(ctx); err != nil {
+		return err
+	}
 	defer func() {
 		if err != nil && c.key != "" && (!c.isOwner || len(c.unsettledIDs) > 0) {
 			c.startCleanup().waitForEnd(ctx)
 		}
 	}()
-	if c.adoptCleanup(); c.key != "" && !c.isOwner {
+	if c.key != "" && !c.isOwner {
 		if err := c.release(ctx); err != nil {
 			return err
 		}
@@ -166,7 +169,9 @@ func (c *candidate) compareCreateRevision(revision int64) clientv3.Cmp {
 
 // resign is release for the caller. After an unknown outcome it starts a cleanup, which any next acquisition must complete.
 func (c *candidate) resign(ctx context.Context) (hadKey bool, err error) {
-	c.adoptCleanup()
+	if err := c.adoptCleanup(ctx); err != nil {
+		return true, err
+	}
 	hadKey, c.mayRepeatResignation = c.key != "" || c.mayRepeatResignation, false
 	if c.key == "" {
 		return hadKey, nil

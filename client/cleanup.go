@@ -17,10 +17,18 @@ const cleanupAttemptTimeout = 5 * time.Second
 // a failed call with a new Mutex for the same session and name, whose key the cleanup would otherwise delete.
 var cleanups sync.Map
 
-// cleanupKey includes the client, because the same key of another one may be in another namespace.
+// cleanupKey has the client only if its KV is wrapped, because the same key of another one may then be in another namespace.
+// Otherwise the lease ID in key identifies the session, which a program can resume with a new client.
 type cleanupKey struct {
 	client *clientv3.Client
 	key    string
+}
+
+func (c *candidate) getCleanupKey() cleanupKey {
+	if c.hasWrappedKV() {
+		return cleanupKey{c.session.Client(), c.formatKey()}
+	}
+	return cleanupKey{key: c.formatKey()}
 }
 
 // cleanup removes the key of a failed acquisition or release. Its member cannot, if the response was lost or the member has died.
@@ -30,12 +38,14 @@ type cleanup struct {
 	// candidate belongs to the goroutine until done is closed.
 	candidate candidate
 	isAdopted atomic.Bool
+	// sparesKey is set for the cleanup of an owner, which alone knows the key to keep.
+	sparesKey bool
 }
 
 // startCleanup hands the key of c to a goroutine. An owner keeps its key: the goroutine removes only one that the failed call has created again.
 func (c *candidate) startCleanup() *cleanup {
 	ctx, cancel := context.WithCancel(c.session.Client().Ctx())
-	started, key := &cleanup{cancel: cancel, done: make(chan struct{}), candidate: *c}, cleanupKey{c.session.Client(), c.key}
+	started, key := &cleanup{cancel: cancel, done: make(chan struct{}), candidate: *c, sparesKey: c.isOwner}, c.getCleanupKey()
 	if c.isOwner {
 		started.candidate.sparedRevision, started.candidate.createRevision = c.createRevision, 0
 	} else {
@@ -72,15 +82,23 @@ func (c *cleanup) tryRelease(ctx context.Context) (isFinal bool) {
 	return !isUnsettled(ctx, c.candidate.release(ctx))
 }
 
-// adoptCleanup stops the cleanups of the key of c, and leaves the rest of their work to c.release.
-func (c *candidate) adoptCleanup() {
+// adoptCleanup stops the cleanups of the key of c, and leaves the rest of their work to c.release. It waits for that of another candidate that is an owner.
+func (c *candidate) adoptCleanup(ctx context.Context) error {
 	if own := c.cleanup; own != nil { // It has left cleanups if it ended with a refusal.
 		c.cleanup = nil
 		c.takeOver(own)
 	}
-	if value, isRunning := cleanups.Load(cleanupKey{c.session.Client(), c.formatKey()}); isRunning {
-		c.takeOver(value.(*cleanup))
+	value, _ := cleanups.Load(c.getCleanupKey())
+	if other, isRunning := value.(*cleanup); isRunning && other.sparesKey {
+		select {
+		case <-other.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	} else if isRunning {
+		c.takeOver(other)
 	}
+	return nil
 }
 
 func (c *candidate) takeOver(started *cleanup) {
@@ -88,7 +106,7 @@ func (c *candidate) takeOver(started *cleanup) {
 	<-started.done
 	remaining := started.candidate
 	// An owner has kept its IDs, and is one until its cleanup finds another key.
-	if started.isAdopted.Swap(true) || remaining.key == "" || remaining.sparedRevision != 0 && remaining.createRevision == 0 {
+	if started.isAdopted.Swap(true) || remaining.key == "" || started.sparesKey && remaining.createRevision == 0 {
 		return
 	}
 	c.key, c.createRevision, c.isOwner = remaining.key, remaining.createRevision, false

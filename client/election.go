@@ -41,7 +41,7 @@ func (e *Election) Proclaim(ctx context.Context, value string) error {
 	if err == nil {
 		c.header = leadership.Header()
 	} else if errors.Is(err, concurrency.ErrElectionNotLeader) {
-		c.adoptCleanup()
+		_ = c.adoptCleanup(ctx) // It fails only to wait for the cleanup of another candidate.
 		if c.dropOwnership(); c.key != "" {
 			c.startCleanup()
 		}

@@ -250,3 +250,45 @@ func TestLostResponseOfAnOwnersLockRemovesOnlyANewKey(t *testing.T) {
 		testassert.WaitUntil(t, "the new key is deleted", func() bool { return countKeys(ctx, t, etcd, "name/") == 0 })
 	})
 }
+
+func TestNewMutexCompletesCleanupOfFormerOwner(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, faults *callFaults) {
+		session := newSession(t, etcd)
+		m := client.NewMutex(session, "name")
+		require.NoError(t, m.Lock(ctx))
+		testassert.RequireOK(etcd.Delete(ctx, m.Key()))(t)
+		// The end of its context keeps Lock from waiting for the cleanup.
+		lockCtx, cancel := context.WithCancel(ctx)
+		faults.cancelCall = cancel
+		faults.losesCreation.Store(true)
+		faults.remainingCallCount.Store(2)
+		require.Error(t, m.Lock(lockCtx))
+		if err := client.NewMutex(session, "name").Unlock(ctx); !errors.Is(err, concurrency.ErrLockReleased) {
+			require.NoError(t, err)
+		}
+		require.Zero(t, countKeys(ctx, t, etcd, "name/"))
+	})
+}
+
+func TestCleanupSparesLockOfNewClientWithTheSameLease(t *testing.T) {
+	ctx, faults := startTest(t), new(callFaults)
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	old := testcluster.NewClient(t, clientv3.Config{Endpoints: c.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(faults.intercept)}})
+	session := newSession(t, old)
+	lockCtx, cancel := context.WithCancel(ctx)
+	faults.cancelCall = func() {
+		faults.isBlocking.Store(true)
+		cancel()
+	}
+	faults.losesCreation.Store(true)
+	faults.remainingCallCount.Store(2)
+	failed := client.NewMutex(session, "name")
+	require.Error(t, failed.Lock(lockCtx))
+
+	etcd := c.NewClient()
+	m := client.NewMutex(testassert.RequireOK(concurrency.NewSession(etcd, concurrency.WithLease(session.Lease())))(t), "name")
+	require.NoError(t, m.Lock(ctx))
+	faults.isBlocking.Store(false)
+	require.ErrorIs(t, failed.Unlock(ctx), concurrency.ErrLockReleased) // This would complete a cleanup that still runs.
+	require.True(t, checkOwnership(ctx, t, etcd, m))
+}
