@@ -28,6 +28,8 @@ const (
 	// CLUSTER/REVISION, with the cluster ID in hexadecimal, because the read must also reach a new cluster whose revisions are lower.
 	// With a stale read, it tells a proxy the cluster of the same value under MinRevisionKey.
 	SeenRevisionKey = "tailrace-seen-revision"
+	// RecordedErrorsKey asks for another error than etcd's if that could be both the result of a write and the refusal of one attempt.
+	RecordedErrorsKey = "tailrace-recorded-errors"
 	// LockAttemptsKey lists the ID of each attempt of a Lock or Campaign call, the present one last.
 	LockAttemptsKey = "tailrace-lock-attempts"
 	// LockRepeatableKey marks a Lock or Campaign call whose caller chose the request ID, and may use it again.

@@ -18,6 +18,8 @@ var (
 	errFinalTimeout = status.Error(codes.Unknown, rpctypes.ErrorDesc(rpctypes.ErrGRPCTimeout))
 	// errConnectionClosed is gRPC's error after ClientConn.Close.
 	errConnectionClosed = status.Error(codes.Canceled, "grpc: the client connection is closing")
+	// errRecordedUserNotFound answers RecordedErrorsKey. ErrGRPCUserNotFound is also the refusal of a caller whose user is absent.
+	errRecordedUserNotFound = status.Error(codes.FailedPrecondition, "tailrace: every attempt under this request ID gets: etcdserver: user name not found")
 )
 
 // provisionalRefusalPrefix starts the message of a refusal for space that the cluster could not record under
@@ -44,7 +46,7 @@ var finalWriteErrors = []error{
 	rpctypes.ErrGRPCLeaseTTLTooLarge, rpctypes.ErrGRPCRoleEmpty, rpctypes.ErrGRPCPermissionNotGiven,
 	// These are recorded under the request ID, or follow from a recorded response.
 	rpctypes.ErrGRPCKeyNotFound, rpctypes.ErrGRPCCompacted, rpctypes.ErrGRPCFutureRev, rpctypes.ErrGRPCLeaseNotFound, rpctypes.ErrGRPCLeaseExist,
-	rpctypes.ErrGRPCUserAlreadyExist, rpctypes.ErrGRPCRoleAlreadyExist, rpctypes.ErrGRPCRoleNotFound, rpctypes.ErrGRPCRoleNotGranted,
+	errRecordedUserNotFound, rpctypes.ErrGRPCUserAlreadyExist, rpctypes.ErrGRPCRoleAlreadyExist, rpctypes.ErrGRPCRoleNotFound, rpctypes.ErrGRPCRoleNotGranted,
 	rpctypes.ErrGRPCPermissionNotGranted, rpctypes.ErrGRPCRootUserNotExist, rpctypes.ErrGRPCRootRoleNotExist, rpctypes.ErrGRPCInvalidAuthMgmt,
 	status.Error(codes.Unknown, "election: not leader"), status.Error(codes.Unknown, "mutex: session is expired"),
 	status.Error(codes.FailedPrecondition,

@@ -128,6 +128,7 @@ func TestEmptyRequestIDIsReplaced(t *testing.T) {
 	})
 }
 
+// Members give this error to a caller whose certificate names its user.
 func TestRetryReportsMissingUser(t *testing.T) {
 	var err error
 	synctest.Test(t, func(t *testing.T) {

@@ -49,12 +49,21 @@ func (p retryPolicy) interceptUnary(ctx context.Context, method string, request,
 	if policy.strategy == failOverCandidate {
 		ctx = markRepeatableLock(ctx)
 	}
-	if policy.isWrite && !hasRequestID(ctx) {
+	if policy.isWrite && !hasMetadata(ctx, RequestIDKey) {
 		if ctx, err = addRequestID(ctx); err != nil {
 			return err
 		}
 		// This call makes all attempts under the ID, and returns a refusal only if each got one.
 		defer func() { err = finalizeRefusal(err) }()
+	}
+	// A caller of the proxy that has sent the key converts the error itself.
+	if policy.strategy == failOver && policy.isWrite && !hasMetadata(ctx, RecordedErrorsKey) {
+		ctx = setMetadata(ctx, RecordedErrorsKey, "true")
+		defer func() {
+			if errors.Is(err, errRecordedUserNotFound) {
+				err = rpctypes.ErrGRPCUserNotFound
+			}
+		}()
 	}
 	if policy.strategy == failOverCandidate {
 		return p.invokeCandidacy(ctx, conn, response.(proto.Message), func(ctx context.Context, header, trailer *metadata.MD) error {
@@ -168,9 +177,10 @@ func storesResult(option grpc.CallOption) bool {
 	return false
 }
 
-func hasRequestID(ctx context.Context) bool {
+// hasMetadata takes an empty value as none, as members do.
+func hasMetadata(ctx context.Context, key string) bool {
 	outgoing, _ := metadata.FromOutgoingContext(ctx)
-	return len(outgoing[RequestIDKey]) > 0 && outgoing[RequestIDKey][0] != ""
+	return len(outgoing[key]) > 0 && outgoing[key][0] != ""
 }
 
 func addRequestID(ctx context.Context) (context.Context, error) {

@@ -23,7 +23,7 @@ const (
 // metadataKeys are all that the services read. The transports drop the others.
 var metadataKeys = []string{
 	requestIDKey, minRevisionKey, lock.AttemptsKey, lock.RepeatableKey, callerKey, requireAuthKey, watchPositionsKey,
-	adminpb.TokenExtensionKey, rpctypes.MetadataClientAPIVersionKey, watchCompactionKey,
+	adminpb.TokenExtensionKey, rpctypes.MetadataClientAPIVersionKey, watchCompactionKey, recordedErrorsKey,
 	rpctypes.MetadataRequireLeaderKey, rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger,
 }
 

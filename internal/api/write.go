@@ -153,6 +153,9 @@ func (w *asyncWrite) finishResult(result state.Result) {
 		go w.waitAndAdvance(stageLimits)
 		return
 	}
+	if w.proposal.Auth != nil {
+		result.Err = markRecordedError(w.Context, w.proposal.Identity, result.Err)
+	}
 	answer, err := getResponse[response](convertProvisionalRefusal(w.Context, result))
 	w.server.chargeRead(w.Context, answer)
 	if w.returnsValues {

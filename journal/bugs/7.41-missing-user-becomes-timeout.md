@@ -1,6 +1,6 @@
 # 7.41 After a lost response, "user name not found" becomes a timeout
 
-Status: open; an attempt failed
+Status: fixed, except for a caller that has no token of a member
 
 ## Found by
 
@@ -16,14 +16,18 @@ Members give the same error, as etcd does, to a caller whose certificate names n
 
 ## Fix
 
-None. The attempt added the error to `finalWriteErrors`. `TestRetryReportsMissingUser` then passed, but `TestRefusalIsReportedOnlyIfNoAttemptMayHaveApplied` and `TestLockHasUnknownOutcomeIfItsFailoverIsRefused` failed: a write that has applied is reported as refused if its caller is deleted before the retry. That is a wrong answer, so the change was undone.
+With the metadata `tailrace-recorded-errors`, a member gives the result of apply another text, which the client takes as final and converts back. Members of 0.4 ignore the key.
+Apply refuses an absent caller with the same error, but only one without a credential revision, as with a certificate. The result is therefore marked only for other callers.
+To tell the two apart for all would change the results of apply.
 
-Not tried: members could mark the recorded error in a trailer, which their transport lacks for unary calls.
+## Failed attempt
+
+It added the error to `finalWriteErrors`. `TestRetryReportsMissingUser` then passed, but `TestRefusalIsReportedOnlyIfNoAttemptMayHaveApplied` and `TestLockHasUnknownOutcomeIfItsFailoverIsRefused` failed: a write that has applied is reported as refused if its caller is deleted before the retry. That is a wrong answer, so the change was undone.
 
 ## Cost
 
-None.
+Auth writes have one more metadata key.
 
 ## Test
 
-`TestRetryReportsMissingUser`, an expected failure.
+`TestAuthWriteReportsMissingUserAfterLostResponse` in `tests/proxy`. `TestRetryReportsMissingUser` is expected to fail.
