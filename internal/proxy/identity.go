@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/api/adminpb"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 )
 
 var (
-	forwardedKeys = []string{client.RequestIDKey, client.MinRevisionKey, client.LockAttemptsKey, client.LockRepeatableKey, client.LockSingleAttemptKey, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataClientAPIVersionKey}
+	forwardedKeys = []string{client.RequestIDKey, client.MinRevisionKey, client.RecordedErrorsKey, client.LockAttemptsKey, client.LockRepeatableKey, client.LockSingleAttemptKey, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataClientAPIVersionKey}
 	acceptedKeys  = append([]string{rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger}, forwardedKeys...)
 
 	errProxyLoop = status.Error(codes.FailedPrecondition, "tailrace: --endpoints of a proxy must name members, not another proxy")
@@ -116,8 +117,11 @@ func (c *forwardedCall) dropLeaderRequirement() {
 	}
 }
 
-// convertError gives an anonymous caller the error that it would get without anonymousToken.
+// convertError gives an anonymous caller the error that it would get without anonymousToken. It also forgets the login of a refused token.
 func (c forwardedCall) convertError(err error) error {
+	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, adminpb.ErrTokenKeyReplaced) {
+		getCaller(c.ctx).lastLogin.Store(nil)
+	}
 	if c.token == "" && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 		return rpctypes.ErrGRPCUserEmpty
 	}

@@ -76,6 +76,24 @@ func TestOnlyStaleReadListenerAnswersInAnOutage(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestStaleReadListenerOpensStreamsWithPasswordInAnOutage(t *testing.T) {
+	ctx := startTest(t)
+	c := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+	normal, anonymous := startStaleReadProxy(t, c)
+	testassert.RequireOK(normal.Put(ctx, "key", "value"))(t)
+	enableAuth(ctx, t, normal)
+	stale := testcluster.NewClient(t, clientv3.Config{Endpoints: anonymous.Endpoints(), Username: "app", Password: password})
+	c.CutFromStore(devstore.FailureTimeout, c.Members...)
+	stream := testassert.RequireOK(pb.NewKVClient(stale.ActiveConnection()).RangeStream(ctx, &pb.RangeRequest{Key: []byte("key")}))(t)
+	require.Len(t, testassert.RequireOK(stream.Recv())(t).RangeResponse.Kvs, 1)
+	require.Len(t, (<-stale.Watch(ctx, "key", clientv3.WithRev(1))).Events, 1)
+
+	shortCtx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_, err := stale.Authenticate(shortCtx, "app", "another password")
+	require.Error(t, err)
+}
+
 func TestStaleReadListenerLeavesALaggingMember(t *testing.T) {
 	ctx := startTest(t)
 	c := testcluster.Start(t, testcluster.Options{ProxyPeerLinks: true})
