@@ -51,7 +51,8 @@ func (s *Server) authorizeRead(ctx context.Context, key, end []byte) error {
 		permitting = state
 		return state.CheckRead(identity, key, end)
 	})
-	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && s.needsNewStreamForLogin(ctx) {
+	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) && s.needsNewStreamForLogin(ctx) ||
+		(errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, rpctypes.ErrGRPCUserEmpty)) && s.mayPrecedeAuthEnable(ctx) {
 		return adminpb.ErrTokenKeyReplaced
 	}
 	if err != nil {
@@ -72,6 +73,20 @@ func (s *Server) needsNewStreamForLogin(ctx context.Context) bool {
 	remote, _ := peer.FromContext(ctx)
 	return getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != "" &&
 		(authState.IsUnexpiredTokenOfOtherKey(token, now) || s.tokens.recordExpiry(expiredToken{token: token, remoteAddress: remote.String()}, authState, time.Now()))
+}
+
+// mayPrecedeAuthEnable recognizes a stream of clientv3 whose login, on any member, may have found authentication
+// disabled. It looks like that of a client without credentials, which is therefore refused only after maxStreamOpenDelay.
+func (s *Server) mayPrecedeAuthEnable(ctx context.Context) bool {
+	_, wasJustEnabled := s.findRecentKeyChange()
+	token := getToken(ctx)
+	return wasJustEnabled && (token == "" || token == proxyAnonymousToken) && getMetadata(ctx, rpctypes.MetadataClientAPIVersionKey) != ""
+}
+
+// MayBeResuming implements watch.AccessChecker.
+func (g *guardedStream) MayBeResuming() bool {
+	wasJustChanged, _ := g.server.findRecentKeyChange()
+	return wasJustChanged
 }
 
 func (g *guardedStream) recheckAccess(current *auth.State) {

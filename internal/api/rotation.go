@@ -42,6 +42,8 @@ type replacedTokenKey struct {
 	// latest is the last state that observe has seen. previous has the key before it, until expiresAt.
 	latest, previous *auth.State
 	expiresAt        time.Time
+	// changedAt is when observe last found another key, and enabledAt when it last found one in place of none.
+	changedAt, enabledAt time.Time
 }
 
 // observe returns a state with the key that current's has replaced within ttl, or nil.
@@ -50,12 +52,31 @@ func (k *replacedTokenKey) observe(getCurrent func() *auth.State, ttl time.Durat
 	defer k.mutex.Unlock()
 	current, now := getCurrent(), time.Now()
 	if k.latest != nil && !current.HasTokenKeyOf(k.latest) {
+		if k.changedAt = now; !k.latest.IsEnabled() {
+			k.enabledAt = now
+		}
 		k.previous, k.expiresAt = k.latest, now.Add(ttl)
 	} else if now.After(k.expiresAt) {
 		k.previous = nil
 	}
 	k.latest = current
 	return k.previous
+}
+
+const (
+	// reloginPeriod is how long the clients may take to log in and resume their watches after a change of the token key.
+	reloginPeriod = 30 * time.Second
+	// maxStreamOpenDelay covers the time from a login to the first watch of its stream.
+	maxStreamOpenDelay = 3 * time.Second
+)
+
+// findRecentKeyChange reports a change within reloginPeriod, and `auth enable` within maxStreamOpenDelay. Both count from this member's apply.
+func (s *Server) findRecentKeyChange() (hasChanged, wasEnabled bool) {
+	s.observeTokenKey()
+	k := &s.replacedKey
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.latest.IsEnabled() && time.Since(k.changedAt) < reloginPeriod, time.Since(k.enabledAt) < maxStreamOpenDelay
 }
 
 // observeTokenKey runs at each login and at intervals.

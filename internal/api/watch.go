@@ -42,6 +42,7 @@ func (m *watchMessage) CanJoin() bool {
 func (m *watchMessage) IsLastPart() bool { return m.response.IsLastPart() }
 
 func newWatchService(server *Server) pb.WatchServer {
+	server.observeTokenKey()
 	server.hub.TrackTokenKey(func() uint32 { return server.state.Auth().GetTokenKeyID() })
 	return &watchService{server: server}
 }

@@ -89,7 +89,10 @@ func TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch(t *testing.T) {
 		})
 	client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}, Username: "alice", Password: testPassword, DialOptions: []grpc.DialOption{enableAfterLogin}})
 	response := <-client.Watch(t.Context(), "alice/key", clientv3.WithRev(1))
-	assert.NoError(knownbug.ExpectFailure(t, "5.17"), response.Err())
+	require.NoError(t, response.Err())
+
+	response = <-testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}}).Watch(t.Context(), "alice/key")
+	require.ErrorContains(t, response.Err(), "user name is empty")
 }
 
 func TestEachConnectionWithExpiredTokenMayLogInForItsWatch(t *testing.T) {
@@ -216,6 +219,18 @@ func TestFinalProgressOfLaggingMemberEndsAtRotation(t *testing.T) {
 	}
 }
 
+// Only a watch that has missed no event may pass the compaction.
+func TestWatchAfterRotationGetsCompactionInPlaceOfItsEvent(t *testing.T) {
+	f := startFixture(t)
+	f.enableAuth(t)
+	client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}, Username: "root", Password: testPassword})
+	first := testassert.RequireOK(client.Put(t.Context(), "key", ""))(t).Header.Revision
+	testassert.RequireOK(client.Compact(t.Context(), testassert.RequireOK(client.Put(t.Context(), "other", ""))(t).Header.Revision))(t)
+	f.rotateTokenKey()
+	response := <-client.Watch(t.Context(), "key", clientv3.WithRev(first))
+	require.ErrorIs(t, response.Err(), rpctypes.ErrCompacted)
+}
+
 func TestIdleWatchSurvivesCompactionWithoutPermittedProgress(t *testing.T) {
 	put, compact := newPutCommand("other", ""), command.Command{Compact: &pb.CompactionRequest{Revision: 3}}
 	for name, batch := range map[string][]command.Command{
@@ -239,7 +254,26 @@ func TestIdleWatchSurvivesCompactionWithoutPermittedProgress(t *testing.T) {
 			f.applyAsRoot(newPutCommand("alice/key", ""))
 			response := <-responses
 			require.False(t, response.IsProgressNotify(), "the stream has no access to the compacted revisions")
-			assert.NoError(knownbug.ExpectFailure(t, "5.16"), response.Err())
+			require.NoError(t, response.Err())
+			require.Len(t, response.Events, 1)
 		})
 	}
+}
+
+func TestWatchOlderThanWindowSurvivesAuthEnable(t *testing.T) {
+	f := startFixture(t)
+	client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}, Username: "alice", Password: testPassword})
+	responses := client.Watch(t.Context(), "alice/key")
+	for range 80 { // The window has 64 MiB.
+		f.applyAsRoot(newPutCommand("other", strings.Repeat("x", 1<<20)))
+		// The event shows that the batch was dispatched.
+		ctx, cancel := context.WithCancel(t.Context())
+		<-client.Watch(ctx, "other", clientv3.WithRev(f.backend.machine.Revision()))
+		cancel()
+	}
+	testassert.RequireOK(client.Compact(t.Context(), f.backend.machine.Revision()))(t)
+	f.enableAuth(t)
+	f.applyAsRoot(newPutCommand("alice/key", ""))
+	response := <-responses
+	assert.NoError(knownbug.ExpectFailure(t, "5.16"), response.Err())
 }

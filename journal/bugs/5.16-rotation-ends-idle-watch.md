@@ -1,6 +1,6 @@
 # 5.16 A rotation ends idle watches as compacted
 
-Status: partly fixed; attempts failed for a compaction after the rotation, for `auth enable`, and for a compaction that bypassed the proxy in the last 5 s (see 7.37)
+Status: fixed, except after `auth enable` for a watch that has been idle for longer than the member's window of events
 
 ## Found by
 
@@ -39,9 +39,12 @@ An independent tester (a model) of the fix found more cases. Two are fixed, and 
 Six runs of the tester's stress case with these fixes missed and repeated no event. With a compaction every second, 32 to 77 of 114 direct watches of `clientv3` still ended as compacted in four runs, against 33 to 74 in three without the fixes.
 One of the four, on a loaded machine, also ended 42 watches of the Go client; the cause was not traced.
 
+For 30 s after a change of the token key, a member also takes each watch of `clientv3` as resumed ([7.14](7.14-move-ends-idle-watch.md)): it accepts a compacted start if its window shows no event for the watch before the compaction.
+The watch has then been authorized under its new token, so nothing relies on the old access. That fixes the two cases below. Revision 1 now counts as part of the window, because it has no events; the watches of a new cluster resume there.
+
 ## Failed attempt
 
-Two cases remain: a lagging member applies a rotation and then writes and their compaction in one batch, or `auth enable` ends a stream after a compaction.
+Two cases remained: a lagging member applies a rotation and then writes and their compaction in one batch, or `auth enable` ends a stream after a compaction.
 A variant sent the member's current revision, also to a stream without a user. On real processes, the direct watches of both cases then got their event.
 But it told a replaced token, and a caller without any, that the watched keys had no write after the end of their access. `TestFinalProgressOfWatchStream` failed, and the variant was undone.
 
@@ -51,12 +54,13 @@ After a rotation, only such a revision passes the compaction. After `auth enable
 
 The caller gets a response without events that it did not request, in place of the error. Idle streams of `clientv3` log in together after a rotation.
 Each batch of events hashes the token key once, and each watcher has 8 more bytes. A stream that ends after a rotation waits up to 1 s for the dispatcher. The speed was not measured.
+In those 30 s, a new watch from a compacted revision may be accepted where etcd refuses it. It misses no event.
 
 ## Test
 
 `TestRotationAfterCompactionEndsNoIdleWatch` and `TestFinalProgressOfWatchStream` in `internal/api`, and `TestFinalProgressCoversNoUnsentEvent` in `internal/api/watch`.
 `TestFinalProgressOfLaggingMemberEndsAtRotation` in `internal/api`, and `TestFinalProgressIsHiddenAndAdvancesOnlyItsWatch` in `client`.
-`TestIdleWatchSurvivesCompactionWithoutPermittedProgress` in `internal/api` is expected to fail.
+`TestIdleWatchSurvivesCompactionWithoutPermittedProgress` and `TestWatchAfterRotationGetsCompactionInPlaceOfItsEvent` in `internal/api`. `TestWatchOlderThanWindowSurvivesAuthEnable` is expected to fail.
 
 ## Testers' runs
 

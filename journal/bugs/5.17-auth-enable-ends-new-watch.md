@@ -1,6 +1,6 @@
 # 5.17 `auth enable` ended new watches with `user name is empty`
 
-Status: open; an attempt failed
+Status: fixed, unless the stream opens over 3 s after its member has applied `auth enable`
 
 ## Found by
 
@@ -16,13 +16,16 @@ The login for the stream had returned "not enabled", so the stream had no token.
 
 ## Fix
 
-None. An attempt counted an absent token as an expired one, and passed the original case. But a watch without credentials then got `Unavailable` instead of etcd's refusal, which failed `TestTokenWorksOnEveryMemberAndAfterWipe`.
-The two streams are the same to the member, so the change was undone.
+For 3 s after it has applied `auth enable`, a member ends a stream of `clientv3` without a token with `Unavailable`, so that the client logs in again. That covers the proxy's callers too.
+The stream of a client without credentials looks the same, and the login may have gone to another member, so nothing but time separates the two.
+
+A first attempt had no limit in time. A watch without credentials then never got etcd's refusal, so it was undone.
 
 ## Cost
 
-None.
+In those 3 s, a watch of `clientv3` without credentials is repeated about ten times a second before it is refused. A raw stream on that client's connection gets `Unavailable`.
+`TestTokenWorksOnEveryMemberAndAfterWipe` used such a stream. It now watches through `clientv3`, and also requires the text of the refusal.
 
 ## Test
 
-`TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch` in `internal/api` is expected to fail.
+`TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch` in `internal/api`.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -182,12 +181,9 @@ func TestTokenWorksOnEveryMemberAndAfterWipe(t *testing.T) {
 		etcd := other.NewClient()
 		_, err := etcd.Put(metadata.AppendToOutgoingContext(ctx, "token", login.Token), "key", "value")
 		require.NoError(t, err)
-		watch, err := pb.NewWatchClient(etcd.ActiveConnection()).Watch(ctx)
-		require.NoError(t, err)
-		require.NoError(t, watch.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
-		anonymous, err := watch.Recv()
-		require.NoError(t, err)
+		anonymous := <-etcd.Watch(ctx, "key", clientv3.WithCreatedNotify())
 		require.True(t, anonymous.Canceled)
+		require.ErrorContains(t, anonymous.Err(), "user name is empty")
 	}
 	checkToken()
 	other.Kill()

@@ -42,7 +42,8 @@ func (c *collector) collect(ctx context.Context, w *watcher, span revisionSpan) 
 	c.options, c.span, c.scratch = w.options, span, scratchPool.Get().(*eventScratch)
 	c.ctx = ctx
 	recent := c.hub.window.Load()
-	if span.first >= recent.firstRevision {
+	// Revision 1 has no events, and the watches of a new cluster resume there.
+	if max(span.first, 2) >= recent.firstRevision {
 		recent.collect(w.group.keys, c)
 		return c.err
 	}

@@ -19,6 +19,8 @@ type AccessChecker interface {
 	GetRotationRevision() int64
 	// MayResume reports whether cause is a loss of access after which the caller may still watch [key, rangeEnd).
 	MayResume(cause error, key, rangeEnd []byte) bool
+	// MayBeResuming reports whether a change of the token key has just ended streams. Their watches then resume without resumedFilter.
+	MayBeResuming() bool
 }
 
 // tokenKeyPeriod covers the revisions that were published under one token key.

@@ -10,8 +10,10 @@ import (
 
 type resumableAccess struct{}
 
-func (resumableAccess) CheckTokenKey() error                 { return nil }
-func (resumableAccess) GetRotationRevision() int64           { return 0 }
+func (resumableAccess) CheckTokenKey() error       { return nil }
+func (resumableAccess) GetRotationRevision() int64 { return 0 }
+func (resumableAccess) MayBeResuming() bool        { return false }
+
 func (resumableAccess) MayResume(error, []byte, []byte) bool { return true }
 
 func TestFinalProgressCoversNoUnsentEvent(t *testing.T) {

@@ -241,7 +241,7 @@ func (s *stream) createWatcher(request *pb.WatchCreateRequest) error {
 		return err
 	}
 	// The window may still hold compacted revisions, but the outcome must not depend on that.
-	if w.startRevision < compactedRevision && !w.options.isResumed {
+	if w.startRevision < compactedRevision && !w.options.isResumed && (s.connection.Access == nil || !s.connection.Access.MayBeResuming()) {
 		return s.stopCompactedWatcher(w)
 	}
 	return nil
