@@ -32,7 +32,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
 
@@ -42,9 +41,6 @@ const (
 	testTimeout   = 60 * time.Second
 	pollInterval  = 5 * time.Millisecond
 )
-
-// servedVersions are the feature versions at which a Server can run.
-var servedVersions = []uint64{command.MinServingFeatureVersion, command.FeatureVersion}
 
 // localBackend applies each proposal to a real state machine, without a log.
 type localBackend struct {
@@ -70,11 +66,7 @@ type localBackend struct {
 }
 
 func newLocalBackend(t testing.TB) *localBackend {
-	return newLocalBackendAtVersion(t, command.FeatureVersion)
-}
-
-func newLocalBackendAtVersion(t testing.TB, featureVersion uint64) *localBackend {
-	machine, err := state.Open(state.Options{ClusterID: testClusterID, InitialSettings: commandtest.NewSettings(featureVersion), Directory: "state", FS: vfs.NewMem(), CacheSize: 64 << 20})
+	machine, err := state.Open(state.Options{ClusterID: testClusterID, InitialSettings: command.DefaultSettings(), Directory: "state", FS: vfs.NewMem(), CacheSize: 64 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
 	b := &localBackend{machine: machine, hub: watch.NewHub(machine.Store(), watch.Options{})}
@@ -241,22 +233,14 @@ func openListener(t testing.TB, configure ...func(*Config)) (*Listener, error) {
 
 // openFixture returns a fixture that has no server yet.
 func openFixture(t testing.TB, configure ...func(*Config)) *fixture {
-	return openFixtureAtVersion(t, command.FeatureVersion, configure...)
-}
-
-func openFixtureAtVersion(t testing.TB, featureVersion uint64, configure ...func(*Config)) *fixture {
 	listener, err := openListener(t, configure...)
 	require.NoError(t, err)
-	return &fixture{t: t, backend: newLocalBackendAtVersion(t, featureVersion), listener: listener, url: listener.AdvertisedURLs()[0]}
+	return &fixture{t: t, backend: newLocalBackend(t), listener: listener, url: listener.AdvertisedURLs()[0]}
 }
 
 // startFixture runs the newest feature version.
 func startFixture(t testing.TB, configure ...func(*Config)) *fixture {
-	return startFixtureAtVersion(t, command.FeatureVersion, configure...)
-}
-
-func startFixtureAtVersion(t testing.TB, featureVersion uint64, configure ...func(*Config)) *fixture {
-	f := openFixtureAtVersion(t, featureVersion, configure...)
+	f := openFixture(t, configure...)
 	require.NoError(t, f.startServer())
 	return f
 }

@@ -22,7 +22,7 @@ func TestOutsideTokenMustFollowItsUsersCredentials(t *testing.T) {
 		"new user":        {{Kind: auth.UserDelete, User: "alice"}, {Kind: auth.UserAdd, User: "alice"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startAccessFixture(t, command.FeatureStrictApply)
+			f := startAccessFixture(t)
 			leases := pb.NewLeaseClient(f.dial())
 			checkClaims := func(claims jwt.MapClaims, expected error) {
 				_, err := leases.LeaseGrant(withMetadata(t, "token", f.signJWT(claims)), &pb.LeaseGrantRequest{TTL: 60})
@@ -46,26 +46,17 @@ func TestOutsideTokenMustFollowItsUsersCredentials(t *testing.T) {
 }
 
 func TestLaggingMemberAcceptsJWTIssuedAfterPasswordChange(t *testing.T) {
-	for _, featureVersion := range servedVersions {
-		for method, request := range map[string]proto.Message{
-			pb.KV_Put_FullMethodName:               &pb.PutRequest{Key: testKey},
-			pb.KV_Range_FullMethodName:             &pb.RangeRequest{Key: testKey},
-			pb.Lease_LeaseKeepAlive_FullMethodName: &pb.LeaseKeepAliveRequest{ID: 1},
-			concurrencypb.Lock_Lock_FullMethodName: &concurrencypb.LockRequest{Name: testKey, Lease: 1},
-		} {
-			f := startAccessFixture(t, featureVersion)
-			token := f.signJWT(jwt.MapClaims{"revision": f.backend.machine.Auth().Revision() + 1, "iat": time.Now().Unix()})
-			f.backend.commitElsewhere(newPasswordChange())
-			assert.NoError(t, f.callWithToken(t, token, method, request), "%s at feature version %d", method, featureVersion)
-		}
+	for method, request := range map[string]proto.Message{
+		pb.KV_Put_FullMethodName:               &pb.PutRequest{Key: testKey},
+		pb.KV_Range_FullMethodName:             &pb.RangeRequest{Key: testKey},
+		pb.Lease_LeaseKeepAlive_FullMethodName: &pb.LeaseKeepAliveRequest{ID: 1},
+		concurrencypb.Lock_Lock_FullMethodName: &concurrencypb.LockRequest{Name: testKey, Lease: 1},
+	} {
+		f := startAccessFixture(t)
+		token := f.signJWT(jwt.MapClaims{"revision": f.backend.machine.Auth().Revision() + 1, "iat": time.Now().Unix()})
+		f.backend.commitElsewhere(newPasswordChange())
+		assert.NoError(t, f.callWithToken(t, token, method, request), method)
 	}
-}
-
-// lowerDate sets the store's date to offset from the present, and applies the TimeCorrection for it.
-func (f accessFixture) lowerDate(offset time.Duration) {
-	f.backend.dateOffset.Store(int64(offset))
-	date := time.Now().Add(offset).UnixMilli()
-	f.applyAsRoot(command.Command{TimeCorrection: &command.TimeCorrection{Offset: f.backend.machine.LogTime() - date, AheadSince: date}})
 }
 
 func TestRevokedJWTStaysRevokedWhenDateMovesBack(t *testing.T) {
@@ -76,17 +67,17 @@ func TestRevokedJWTStaysRevokedWhenDateMovesBack(t *testing.T) {
 		"added again":            {[]auth.OperationKind{auth.UserDelete}, []auth.OperationKind{auth.UserAdd}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startAccessFixture(t, command.FeatureStrictApply)
+			f := startAccessFixture(t)
 			token := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
-			applyOperations := func(kinds []auth.OperationKind) {
+			applyOperations := func(offset time.Duration, kinds []auth.OperationKind) {
 				for _, kind := range kinds {
-					f.applyAsRoot(command.Command{Auth: &auth.Operation{Kind: kind, User: "alice"}})
+					f.applyWithStoreOffset(offset, command.Command{Auth: &auth.Operation{Kind: kind, User: "alice"}})
 				}
 			}
-			applyOperations(test.before)
+			applyOperations(0, test.before)
 			requireAccessDenied(t, f.putWithToken(t, token))
-			f.lowerDate(-time.Hour)
-			applyOperations(test.after)
+			f.applyWithStoreOffset(-time.Hour, command.Command{DeletionStep: &command.DeletionStep{}})
+			applyOperations(-time.Hour, test.after)
 			assert.ErrorIs(t, f.putWithToken(t, token), rpctypes.ErrGRPCInvalidAuthToken)
 		})
 	}
@@ -100,7 +91,7 @@ func (f accessFixture) applyWithStoreOffset(offset time.Duration, proposal comma
 }
 
 func TestPasswordChangeWithDateBehindEndsJWT(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureAgeClock)
+	f := startAccessFixture(t)
 	f.backend.dateOffset.Store(int64(3 * time.Second))
 	token := f.signJWT(jwt.MapClaims{"iat": time.Now().Add(3 * time.Second).Unix()})
 	assert.NoError(t, f.putWithToken(t, token))
@@ -109,7 +100,7 @@ func TestPasswordChangeWithDateBehindEndsJWT(t *testing.T) {
 }
 
 func TestTimeCorrectionAdmitsNewJWT(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureAgeClock)
+	f := startAccessFixture(t)
 	oldToken := f.signJWT(jwt.MapClaims{"iat": time.Now().Unix()})
 	f.applyWithStoreOffset(time.Hour, newPasswordChange())
 	f.applyWithStoreOffset(0, command.Command{DeletionStep: &command.DeletionStep{}})

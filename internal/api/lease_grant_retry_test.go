@@ -13,7 +13,6 @@ import (
 
 func TestRetriedGrantGetsItsLeaseAfterAnotherUserHasAttachedAKey(t *testing.T) {
 	f := startUndelayedFixture(t)
-	f.applyAsRoot(newFeatureCommand(command.FeatureStrictApply))
 	f.enableAuth(t)
 	leases, ctx := pb.NewLeaseClient(f.dial()), withMetadata(t, "token", f.issueToken(t, "alice"), requestIDKey, "id")
 	first := testassert.RequireOK(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 600}))(t)

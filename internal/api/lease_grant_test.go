@@ -8,13 +8,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 func TestRepeatedGrantRenewsItsLeaseOnlyForAWaitingClient(t *testing.T) {
 	f := startFixture(t)
-	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureStrictApply)))(t)
 	ctx, cancel := context.WithCancel(metadata.NewIncomingContext(t.Context(), metadata.Pairs(requestIDKey, "grant")))
 	service, request := &leaseService{Server: f.server}, &pb.LeaseGrantRequest{TTL: 1000}
 	getRenewedPosition := func() uint64 { return f.backend.machine.SnapshotLeases().Changes[0].RenewedPosition }

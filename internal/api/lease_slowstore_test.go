@@ -44,8 +44,7 @@ func TestOutageAfterTwoSlowStoreCallsDoesNotCountTowardTheTTL(t *testing.T) {
 		Scheduler: clock, Logger: slog.New(slog.DiscardHandler), IsStoreReachable: f.backend.IsStoreReachable,
 		Barrier: callStore, Propose: func(ctx context.Context, _ command.Command) error { return callStore(ctx) },
 		GetRank: func() int { return 0 }, GetLogStatus: func() lease.LogStatus { return lease.LogStatus{} },
-		HasPreviousRelease: func() bool { return false },
-		GetLags:            func() lease.Lags { return lease.Lags{} }, CountLiveMembers: func() int { return 1 },
+		GetLags: func() lease.Lags { return lease.Lags{} }, CountLiveMembers: func() int { return 1 },
 	}, f.backend.machine.SnapshotLeases())
 	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, int64(ttl.Seconds()))))(t)
 	require.NoError(t, f.serveBackend(f.backend))

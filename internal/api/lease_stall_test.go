@@ -66,8 +66,7 @@ func startPeerFixtureWithScheduler(t *testing.T, leaseScheduler scheduler.Schedu
 			return getError(f.backend.applyCommands(proposal))
 		},
 		Barrier: func(context.Context) error { return nil }, IsStoreReachable: func() bool { return true }, GetRank: func() int { return 0 },
-		HasPreviousRelease: func() bool { return false },
-		GetLags:            func() lease.Lags { return lease.Lags{} }, CountLiveMembers: func() int { return 1 },
+		GetLags: func() lease.Lags { return lease.Lags{} }, CountLiveMembers: func() int { return 1 },
 	}, f.backend.machine.SnapshotLeases())
 	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, 1000)))(t)
 	f.server = testassert.RequireOK(f.listener.Serve(Generation{Backend: f.backend, Hub: f.backend.hub, MemberID: testMemberID, Peers: f}))(t)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/concurrencypb"
 	"github.com/nilvane/tailrace/internal/api/lock"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -22,11 +21,7 @@ type lockFixture struct {
 
 // startLockFixture has the leases 1 to 3, and lease 1 owns "lock".
 func startLockFixture(t *testing.T) lockFixture {
-	return startLockFixtureAtVersion(t, command.FeatureVersion)
-}
-
-func startLockFixtureAtVersion(t *testing.T, featureVersion uint64) lockFixture {
-	f := startFixtureAtVersion(t, featureVersion)
+	f := startFixture(t)
 	f.backend.commitElsewhere(newGrantCommand(1, 1000), newGrantCommand(2, 1000), newGrantCommand(3, 1000))
 	result := lockFixture{f, f.newClient("", ""), concurrencypb.NewLockClient(f.dial())}
 	require.NoError(t, <-result.startLock(t.Context(), 1))

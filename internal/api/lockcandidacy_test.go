@@ -16,7 +16,7 @@ import (
 )
 
 func startWithdrawalFixture(t *testing.T) lockFixture {
-	return startLockFixtureAtVersion(t, command.FeatureVersion)
+	return startLockFixture(t)
 }
 
 // Each abandonLock runs on a member of its own.

@@ -83,22 +83,6 @@ func TestKeyGoesAfterManyCallsFailOutOfOrder(t *testing.T) {
 	require.Zero(t, f.countKeys("lock/2"))
 }
 
-func TestKeyGoesAfterCallsFromBeforeAndAfterTheRaiseFail(t *testing.T) {
-	f := startLockFixtureAtVersion(t, command.MinServingFeatureVersion)
-	revision := f.backend.machine.Revision()
-	firstCtx, cancelFirst := context.WithCancel(t.Context())
-	first := runAsync(func() error {
-		return f.server.callLock(firstCtx, "lock", 2)
-	})
-	f.waitForRevision(revision + 1)
-	require.NoError(t, testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureVersion)))(t).Err)
-	f.abandonLock(func() {
-		cancelFirst()
-		require.Error(t, <-first)
-	})
-	require.Zero(t, f.countKeys("lock/2"))
-}
-
 func TestPutWithUnknownOutcomeIsWithdrawnAfterPasswordChange(t *testing.T) {
 	f, ctx := startWithdrawalFixture(t), t.Context()
 	testassert.RequireOK(f.client.UserAdd(ctx, "root", "old"))(t)

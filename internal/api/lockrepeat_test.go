@@ -39,7 +39,6 @@ func TestAttemptThatTimesOutWithdrawsJoinOfKilledMember(t *testing.T) {
 
 func TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey(t *testing.T) {
 	f := startLockFixture(t)
-	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureVersion)))(t)
 	f.unlockKey("lock/1")
 	ctx := metadata.AppendToOutgoingContext(t.Context(), requestIDKey, f.newAttemptID())
 	require.NoError(t, <-f.startLock(ctx, 2))
@@ -51,7 +50,6 @@ func TestRepeatedLockIsNotRefusedForSpaceWhileItOwnsTheKey(t *testing.T) {
 
 // joinWithoutSpace returns the first attempt of a call for lock/2 and its request ID, and raises NOSPACE.
 func (f lockFixture) joinWithoutSpace() (first *lock.Candidacy, requestID string) {
-	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureVersion)))(f.t)
 	requestID, put := f.newAttemptID(), &pb.PutRequest{Key: []byte("lock/2"), Lease: 2, PrevKv: true}
 	first = testassert.RequireOK(f.server.locks.JoinSharedCandidate(f.t.Context(), put, requestID, lock.Attempts{}))(f.t)
 	testassert.RequireOK(f.backend.applyCommands(command.Command{Alarm: &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 1, Alarm: pb.AlarmType_NOSPACE}}))(f.t)
@@ -115,7 +113,6 @@ func TestRepeatedLockWithoutSpaceReportsTheOutcomeOfItsLastKey(t *testing.T) {
 	for _, hasAbandonedKey := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasAbandonedKey=", hasAbandonedKey), func(t *testing.T) {
 			f := startLockFixture(t)
-			testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureVersion)))(t)
 			repeatReleasedLockWithoutSpace(t, f, hasAbandonedKey)
 		})
 	}
@@ -148,7 +145,7 @@ func repeatReleasedLockWithoutSpace(t *testing.T, f lockFixture, hasAbandonedKey
 }
 
 func TestLockCanBeRepeatedAfterAttemptFailsWithEndedToken(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureStrictApply)
+	f := startAccessFixture(t)
 	requestID, put := newRequestID(f.backend.machine.Date()), &pb.PutRequest{Key: []byte("lock/1"), Lease: 1, PrevKv: true}
 	joinWithNewToken := func() *lock.Candidacy {
 		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("token", f.issueToken(t, "alice")))

@@ -28,7 +28,7 @@ type restartFixture struct {
 }
 
 func startRestartFixture(t *testing.T) restartFixture {
-	f := startLoginFixture(t, append(newAuthCommands(t), newFeatureCommand(command.FeatureVersion)))
+	f := startLoginFixture(t, newAuthCommands(t))
 	f.service.hashes = newHashQueue(1, 1000)
 	return restartFixture{f, newTagKey(time.Unix(1, 0)), testassert.RequireOK(f.server.state.Auth().CheckPassword("alice", testPassword))(t)}
 }

@@ -33,10 +33,8 @@ func startLoginFixture(t *testing.T, commands []command.Command, configure ...fu
 	return loginFixture{f, newAuthService(f.server)}
 }
 
-func newFeatureCommand(version uint64) command.Command {
-	settings := command.DefaultSettings()
-	settings.FeatureVersion = version
-	return command.Command{Settings: &settings}
+func newSettingsCommand() command.Command {
+	return command.Command{Settings: new(command.DefaultSettings())}
 }
 
 func (f loginFixture) logIn(user, password, token string) (newToken string, hashCount int64, err error) {

@@ -44,28 +44,25 @@ func TestWritesOfManySlowConnectionsLeaveMemoryToOtherHosts(t *testing.T) {
 }
 
 func TestAuthStateIsLimited(t *testing.T) {
-	for _, featureVersion := range servedVersions {
-		f, limits := startFixture(t), testLimits
-		testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(featureVersion)))(t)
-		limits.ResponseBytes = 4 << 20
-		ctx, service := budget.WithClient(t.Context(), budget.NewClients(limits).Admit(netip.Addr{}, func() {})), &authService{Server: f.server}
-		formatName := func(index int) string { return fmt.Sprint(strings.Repeat("x", 1<<20), index) }
-		addRole := func(index int) error {
-			return getError(service.RoleAdd(metadata.NewIncomingContext(ctx, metadata.Pairs(requestIDKey, fmt.Sprint(index))), &pb.AuthRoleAddRequest{Name: formatName(index)}))
-		}
-		grantPermission := func(key string, access authpb.Permission_Type) error {
-			return getError(service.RoleGrantPermission(ctx, &pb.AuthRoleGrantPermissionRequest{Name: formatName(0), Perm: &authpb.Permission{PermType: access, Key: []byte(key)}}))
-		}
-		require.NoError(t, addRole(0))
-		require.NoError(t, grantPermission("key", authpb.Permission_READWRITE))
-		require.NoError(t, addRole(1))
-		require.Equal(t, codes.ResourceExhausted, status.Code(addRole(2)))
-		require.Equal(t, codes.ResourceExhausted, status.Code(grantPermission("other", authpb.Permission_READ)))
-		require.NoError(t, grantPermission("key", authpb.Permission_READ), "replacing a permission takes no memory")
-		require.NoError(t, addRole(1), "a retry gets its first response")
-		testassert.RequireOK(service.RoleDelete(ctx, &pb.AuthRoleDeleteRequest{Role: formatName(0)}))(t)
-		require.NoError(t, addRole(3))
+	f, limits := startFixture(t), testLimits
+	limits.ResponseBytes = 4 << 20
+	ctx, service := budget.WithClient(t.Context(), budget.NewClients(limits).Admit(netip.Addr{}, func() {})), &authService{Server: f.server}
+	formatName := func(index int) string { return fmt.Sprint(strings.Repeat("x", 1<<20), index) }
+	addRole := func(index int) error {
+		return getError(service.RoleAdd(metadata.NewIncomingContext(ctx, metadata.Pairs(requestIDKey, fmt.Sprint(index))), &pb.AuthRoleAddRequest{Name: formatName(index)}))
 	}
+	grantPermission := func(key string, access authpb.Permission_Type) error {
+		return getError(service.RoleGrantPermission(ctx, &pb.AuthRoleGrantPermissionRequest{Name: formatName(0), Perm: &authpb.Permission{PermType: access, Key: []byte(key)}}))
+	}
+	require.NoError(t, addRole(0))
+	require.NoError(t, grantPermission("key", authpb.Permission_READWRITE))
+	require.NoError(t, addRole(1))
+	require.Equal(t, codes.ResourceExhausted, status.Code(addRole(2)))
+	require.Equal(t, codes.ResourceExhausted, status.Code(grantPermission("other", authpb.Permission_READ)))
+	require.NoError(t, grantPermission("key", authpb.Permission_READ), "replacing a permission takes no memory")
+	require.NoError(t, addRole(1), "a retry gets its first response")
+	testassert.RequireOK(service.RoleDelete(ctx, &pb.AuthRoleDeleteRequest{Role: formatName(0)}))(t)
+	require.NoError(t, addRole(3))
 }
 
 func TestDeliveredWriteResponsesDelayNoWrite(t *testing.T) {

@@ -88,10 +88,10 @@ func (s *Server) authorizeKeys(ctx context.Context, access keyAccess) (keyAccess
 }
 
 func (s *Server) getStoreDate() int64 {
-	if s.clock.estimateStoreTime == nil {
+	if s.estimateStoreTime == nil {
 		return time.Now().UnixMilli()
 	}
-	return s.clock.estimateStoreTime().UnixMilli()
+	return s.estimateStoreTime().UnixMilli()
 }
 
 func (s *operatorService) GetSession(ctx context.Context, _ *adminpb.SessionRequest) (*adminpb.SessionResponse, error) {

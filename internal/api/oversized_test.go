@@ -15,21 +15,16 @@ import (
 )
 
 func TestWriteThatWasTooLargeDoesNotApplyAfterLimitIsRaised(t *testing.T) {
-	isApplied := func(featureVersion uint64) bool {
-		f, settings := startFixture(t), newFeatureCommand(featureVersion)
-		settings.Settings.WorkLimits.RequestBytes = 2 << 10
-		testassert.RequireOK(f.backend.applyCommands(settings))(t)
-		put := &pb.PutRequest{Key: testKey, Value: make([]byte, 4<<10)}
-		for range 2 {
-			require.ErrorIs(t, getError(pb.NewKVClient(f.dial()).Put(withMetadata(t, requestIDKey, "id"), put)), rpctypes.ErrGRPCRequestTooLarge)
-		}
-		revision := f.backend.machine.Revision()
-		testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(featureVersion), command.Command{RequestID: "id", Put: put}))(t)
-		return f.backend.machine.Revision() != revision
+	f, settings := startFixture(t), newSettingsCommand()
+	settings.Settings.WorkLimits.RequestBytes = 2 << 10
+	testassert.RequireOK(f.backend.applyCommands(settings))(t)
+	put := &pb.PutRequest{Key: testKey, Value: make([]byte, 4<<10)}
+	for range 2 {
+		require.ErrorIs(t, getError(pb.NewKVClient(f.dial()).Put(withMetadata(t, requestIDKey, "id"), put)), rpctypes.ErrGRPCRequestTooLarge)
 	}
-	for _, featureVersion := range servedVersions {
-		assert.False(t, isApplied(featureVersion), "feature version %d", featureVersion)
-	}
+	revision := f.backend.machine.Revision()
+	testassert.RequireOK(f.backend.applyCommands(newSettingsCommand(), command.Command{RequestID: "id", Put: put}))(t)
+	assert.Equal(t, revision, f.backend.machine.Revision())
 }
 
 func TestRequestIDDoesNotRaiseTheMessageLimitOfARange(t *testing.T) {
@@ -41,7 +36,6 @@ func TestRequestIDDoesNotRaiseTheMessageLimitOfARange(t *testing.T) {
 
 func TestLateRetryOfWriteThatWasTooLargeIsNotReportedAsApplied(t *testing.T) {
 	f := startFixture(t)
-	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureStrictApply)))(t)
 	kv, put := pb.NewKVClient(f.dial()), &pb.PutRequest{Key: testKey, Value: make([]byte, 1600<<10)}
 	for _, age := range []time.Duration{0, 2 * state.RequestWindow} {
 		f.backend.dateOffset.Store(int64(age))

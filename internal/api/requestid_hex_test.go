@@ -9,13 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 func TestDigestWithTheBitsOfUUIDv7IsARequestID(t *testing.T) {
-	kv := pb.NewKVClient(startAccessFixture(t, command.FeatureStrictApply).dial())
+	kv := pb.NewKVClient(startAccessFixture(t).dial())
 	putKey := func(requestID string) (int64, error) {
 		response, err := kv.Put(withMetadata(t, requestIDKey, requestID), &pb.PutRequest{Key: []byte("key")})
 		return response.GetHeader().GetRevision(), err
@@ -33,7 +32,7 @@ func TestDigestWithTheBitsOfUUIDv7IsARequestID(t *testing.T) {
 }
 
 func TestDigestWithFutureTimestampIsARequestID(t *testing.T) {
-	kv := pb.NewKVClient(startAccessFixture(t, command.FeatureStrictApply).dial())
+	kv := pb.NewKVClient(startAccessFixture(t).dial())
 	ctx := withMetadata(t, requestIDKey, "02e000d98f007204a9800998ecf8427e") // As a UUIDv7, it is from 2070.
 	assert.NoError(knownbug.ExpectFailure(t, "2.28"), getError(kv.Put(ctx, &pb.PutRequest{Key: []byte("key")})))
 }

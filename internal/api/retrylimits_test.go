@@ -39,51 +39,48 @@ func startUndelayedFixture(t *testing.T) *fixture {
 }
 
 func TestRetryAboveLoweredLimitsGetsItsFirstResponse(t *testing.T) {
-	for _, featureVersion := range servedVersions {
-		for id, request := range map[string]*pb.TxnRequest{
-			"large response":                 commandtest.NewTxn(commandtest.NewPut("key", strings.Repeat("x", 1<<20), 0), commandtest.NewRange("key", ""), commandtest.NewRange("key", "")),
-			"many operations":                newSquareTxn(6),
-			uuid.Must(uuid.NewV7()).String(): commandtest.NewTxn(commandtest.NewPut("key", strings.Repeat("x", 1<<20), 0)),
-		} {
-			f, ctx := startUndelayedFixture(t), withMetadata(t, requestIDKey, id)
-			testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(featureVersion)))(t)
-			kv := pb.NewKVClient(f.dial())
-			sendAttempt := func() *pb.TxnResponse {
-				response := testassert.RequireOK(kv.Txn(ctx, request))(t)
-				response.Header.RaftTerm = 0 // It follows log time.
-				return response
-			}
-			first := sendAttempt()
-			lowering := newFeatureCommand(featureVersion)
-			lowering.Settings.WorkLimits = command.WorkLimits{TxnOperations: 4, RequestBytes: 2048}
-			f.backend.commitElsewhere(lowering)
-			require.True(t, proto.Equal(first, sendAttempt()), "on a lagging member")
-
-			f.server.Stop(t.Context())
-			require.NoError(t, f.startServer())
-			kv = pb.NewKVClient(f.dial())
-			require.True(t, proto.Equal(first, sendAttempt()), "on a member that started later")
-
-			f.server.Stop(t.Context())
-			require.NoError(t, f.serveBackend(interceptingBackend{f.backend, func(proposal command.Command) {
-				if proto.Size(proposal.Txn) > 0 {
-					t.Error("an oversized transaction that is no retry has reached the log")
-				}
-			}}))
-			kv = pb.NewKVClient(f.dial())
-			position, refusal := f.backend.machine.Position(), getError(kv.Txn(t.Context(), request))
-			require.Error(t, refusal)
-			require.ErrorIs(t, getError(kv.Txn(withMetadata(t, requestIDKey, "new"), request)), refusal)
-			require.ErrorIs(t, getError(kv.Txn(ctx, newSquareTxn(7))), state.ErrRequestIDReused)
-			position += 2 // Each refusal under an ID proposes one empty transaction.
-			require.Equal(t, position, f.backend.machine.Position(), "only a retry reaches the log")
+	for id, request := range map[string]*pb.TxnRequest{
+		"large response":                 commandtest.NewTxn(commandtest.NewPut("key", strings.Repeat("x", 1<<20), 0), commandtest.NewRange("key", ""), commandtest.NewRange("key", "")),
+		"many operations":                newSquareTxn(6),
+		uuid.Must(uuid.NewV7()).String(): commandtest.NewTxn(commandtest.NewPut("key", strings.Repeat("x", 1<<20), 0)),
+	} {
+		f, ctx := startUndelayedFixture(t), withMetadata(t, requestIDKey, id)
+		kv := pb.NewKVClient(f.dial())
+		sendAttempt := func() *pb.TxnResponse {
+			response := testassert.RequireOK(kv.Txn(ctx, request))(t)
+			response.Header.RaftTerm = 0 // It follows log time.
+			return response
 		}
+		first := sendAttempt()
+		lowering := newSettingsCommand()
+		lowering.Settings.WorkLimits = command.WorkLimits{TxnOperations: 4, RequestBytes: 2048}
+		f.backend.commitElsewhere(lowering)
+		require.True(t, proto.Equal(first, sendAttempt()), "on a lagging member")
+
+		f.server.Stop(t.Context())
+		require.NoError(t, f.startServer())
+		kv = pb.NewKVClient(f.dial())
+		require.True(t, proto.Equal(first, sendAttempt()), "on a member that started later")
+
+		f.server.Stop(t.Context())
+		require.NoError(t, f.serveBackend(interceptingBackend{f.backend, func(proposal command.Command) {
+			if proto.Size(proposal.Txn) > 0 {
+				t.Error("an oversized transaction that is no retry has reached the log")
+			}
+		}}))
+		kv = pb.NewKVClient(f.dial())
+		position, refusal := f.backend.machine.Position(), getError(kv.Txn(t.Context(), request))
+		require.Error(t, refusal)
+		require.ErrorIs(t, getError(kv.Txn(withMetadata(t, requestIDKey, "new"), request)), refusal)
+		require.ErrorIs(t, getError(kv.Txn(ctx, newSquareTxn(7))), state.ErrRequestIDReused)
+		position += 2 // Each refusal under an ID proposes one empty transaction.
+		require.Equal(t, position, f.backend.machine.Position(), "only a retry reaches the log")
 	}
 }
 
 func TestRefusalForTheResponseSizeHoldsForEveryAttempt(t *testing.T) {
 	f, ctx := startUndelayedFixture(t), withMetadata(t, requestIDKey, "id")
-	testassert.RequireOK(f.backend.applyCommands(newFeatureCommand(command.FeatureStrictApply), newPutCommand("large", strings.Repeat("x", 1400<<10))))(t)
+	testassert.RequireOK(f.backend.applyCommands(newPutCommand("large", strings.Repeat("x", 1400<<10))))(t)
 	kv := pb.NewKVClient(f.dial())
 	require.ErrorIs(t, getError(kv.Txn(ctx, newRepeatedRead())), state.ErrResponseTooLarge)
 	testassert.RequireOK(f.backend.applyCommands(newPutCommand("large", "")))(t)
@@ -92,7 +89,7 @@ func TestRefusalForTheResponseSizeHoldsForEveryAttempt(t *testing.T) {
 }
 
 func TestChurnOfAProxiedCallerLeavesRoomForTheOthers(t *testing.T) {
-	f, settings, random := startUndelayedFixture(t), newFeatureCommand(command.FeatureStrictApply), rand.New(rand.NewPCG(1, 1))
+	f, settings, random := startUndelayedFixture(t), newSettingsCommand(), rand.New(rand.NewPCG(1, 1))
 	settings.Settings.QuotaBytes = 4 << 20
 	testassert.RequireOK(f.backend.applyCommands(settings))(t)
 	kv, refusedCount := pb.NewKVClient(f.dial()), 0

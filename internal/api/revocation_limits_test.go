@@ -39,16 +39,14 @@ func newPasswordChange() command.Command {
 }
 
 func TestRotationRefusesQueuedWrite(t *testing.T) {
-	for _, featureVersion := range servedVersions {
-		f := startAccessFixture(t, featureVersion)
-		token := f.issueToken(t, "alice")
-		f.interceptProposals(func(proposal command.Command) {
-			if proposal.Put != nil {
-				f.rotateKeysElsewhere()
-			}
-		})
-		assert.Error(t, f.putWithToken(t, token))
-	}
+	f := startAccessFixture(t)
+	token := f.issueToken(t, "alice")
+	f.interceptProposals(func(proposal command.Command) {
+		if proposal.Put != nil {
+			f.rotateKeysElsewhere()
+		}
+	})
+	assert.Error(t, f.putWithToken(t, token))
 }
 
 // stalledBarrierBackend times out each barrier while isStalled is set.
@@ -65,7 +63,7 @@ func (b *stalledBarrierBackend) Barrier(ctx context.Context) error {
 }
 
 func TestMemberWithoutStoreRefusesDiagnosticsAfterRotation(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureStrictApply)
+	f := startAccessFixture(t)
 	token := f.issueToken(t, "alice")
 	f.server.Stop(t.Context())
 	backend := &stalledBarrierBackend{localBackend: f.backend}
@@ -82,7 +80,7 @@ func TestMemberWithoutStoreRefusesDiagnosticsAfterRotation(t *testing.T) {
 }
 
 func TestRevokedJWTWithConstantRevisionStaysRevoked(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureStrictApply)
+	f := startAccessFixture(t)
 	revision := f.backend.machine.Auth().Revision() + 2
 	dated, undated := f.signJWT(jwt.MapClaims{"revision": revision, "iat": time.Now().Unix()}), f.signJWT(jwt.MapClaims{"revision": revision})
 	f.backend.dateOffset.Store(int64(3 * time.Second))

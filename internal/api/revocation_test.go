@@ -59,10 +59,10 @@ type accessFixture struct {
 	authority *testcert.Certificate
 }
 
-func startAccessFixture(t *testing.T, featureVersion uint64) accessFixture {
+func startAccessFixture(t *testing.T) accessFixture {
 	authority := testcert.NewAuthority(t)
 	server := authority.Issue(t, "server")
-	f := startFixtureAtVersion(t, featureVersion, func(c *Config) {
+	f := startFixture(t, func(c *Config) {
 		c.ListenURLs, c.CertFile, c.KeyFile = []string{"https://127.0.0.1:0"}, server.CertificateFile, server.KeyFile
 		c.TrustedCAFile, c.ClientCertAuth, c.AuthToken = authority.CertificateFile, true, "jwt,sign-method=ES256,priv-key="+authority.KeyFile
 	})
@@ -93,16 +93,14 @@ func (f accessFixture) newCallContext(t *testing.T, credential credentialKind) c
 	return withMetadata(t, "token", token, "tailrace-require-auth", "true")
 }
 
-func runForEachRevocation(t *testing.T, run func(t *testing.T, featureVersion uint64, credential credentialKind, changes []command.Command)) {
-	for _, featureVersion := range servedVersions {
-		for name, revocation := range revocations {
-			var changes []command.Command
-			for _, operation := range revocation.operations {
-				changes = append(changes, command.Command{Identity: commandtest.Root, Auth: operation})
-			}
-			for _, credential := range revocation.credentials {
-				t.Run(fmt.Sprintf("version %d/%s/%s", featureVersion, name, credential), func(t *testing.T) { run(t, featureVersion, credential, changes) })
-			}
+func runForEachRevocation(t *testing.T, run func(t *testing.T, credential credentialKind, changes []command.Command)) {
+	for name, revocation := range revocations {
+		var changes []command.Command
+		for _, operation := range revocation.operations {
+			changes = append(changes, command.Command{Identity: commandtest.Root, Auth: operation})
+		}
+		for _, credential := range revocation.credentials {
+			t.Run(fmt.Sprintf("%s/%s", name, credential), func(t *testing.T) { run(t, credential, changes) })
 		}
 	}
 }
@@ -138,10 +136,10 @@ func TestLaggingMemberRefusesRevokedCredentials(t *testing.T) {
 		concurrencypb.Lock_Lock_FullMethodName:      &concurrencypb.LockRequest{Name: testKey, Lease: 1},
 		adminpb.Admin_UpdateSettings_FullMethodName: &adminpb.Settings{QuotaBytes: new(int64(1 << 30))},
 	}
-	runForEachRevocation(t, func(t *testing.T, featureVersion uint64, credential credentialKind, changes []command.Command) {
+	runForEachRevocation(t, func(t *testing.T, credential credentialKind, changes []command.Command) {
 		for method, request := range requests {
 			t.Run(method[1:], func(t *testing.T) {
-				f := startAccessFixture(t, featureVersion)
+				f := startAccessFixture(t)
 				ctx, conn := f.newCallContext(t, credential), f.dial()
 				testassert.RequireOK(pb.NewKVClient(conn).Put(ctx, &pb.PutRequest{Key: testKey}))(t)
 				f.backend.commitElsewhere(changes...)
@@ -152,15 +150,15 @@ func TestLaggingMemberRefusesRevokedCredentials(t *testing.T) {
 }
 
 func TestLaggingMemberRefusesLinearizableMemberListAfterRotation(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureStrictApply)
+	f := startAccessFixture(t)
 	token := f.issueToken(t, "alice")
 	f.rotateKeysElsewhere()
 	requireAccessDenied(t, f.callWithToken(t, token, pb.Cluster_MemberList_FullMethodName, &pb.MemberListRequest{Linearizable: true}))
 }
 
 func TestRevocationEndsOpenStreams(t *testing.T) {
-	runForEachRevocation(t, func(t *testing.T, featureVersion uint64, credential credentialKind, changes []command.Command) {
-		f := startAccessFixture(t, featureVersion)
+	runForEachRevocation(t, func(t *testing.T, credential credentialKind, changes []command.Command) {
+		f := startAccessFixture(t)
 		for index := range 8 {
 			f.applyAsRoot(newPutCommand(fmt.Sprint("large/", index), string(newRandomValue(1<<20))))
 		}
@@ -217,7 +215,7 @@ func (f accessFixture) interceptProposals(intercept func(command.Command)) {
 }
 
 func TestApplyAuthorizesSettings(t *testing.T) {
-	f := startAccessFixture(t, command.FeatureStrictApply)
+	f := startAccessFixture(t)
 	f.interceptProposals(func(command.Command) {
 		f.backend.commitElsewhere(command.Command{Identity: commandtest.Root, Auth: &auth.Operation{Kind: auth.UserRevokeRole, User: "alice", Role: "root"}})
 	})

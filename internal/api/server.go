@@ -96,10 +96,10 @@ type Server struct {
 	clusterID uint64
 	memberID  uint64
 	// sendToPeers may be nil.
-	sendToPeers   func(message []byte)
-	replacePeerCA func(context.Context, cluster.OverwritePolicy) error
-	replacedKey   replacedTokenKey
-	clock         hostClock
+	sendToPeers       func(message []byte)
+	replacePeerCA     func(context.Context, cluster.OverwritePolicy) error
+	replacedKey       replacedTokenKey
+	estimateStoreTime func() time.Time
 
 	peers    Peers
 	renewals *renewalQueue
@@ -143,8 +143,8 @@ func (l *Listener) Serve(generation Generation) (*Server, error) {
 		listener: l, config: &l.config, backend: generation.Backend, state: generation.Backend.State(),
 		hub: generation.Hub, clusterID: generation.ClusterID, memberID: generation.MemberID, sendToPeers: generation.SendToPeers, peers: generation.Peers,
 		replacePeerCA: generation.ReplacePeerCA, usage: usage.NewRecorder(time.Now()), health: health.NewServer(), proposedOperations: semaphore.NewWeighted(maxProposedOperations),
-		clock:  hostClock{estimateStoreTime: generation.EstimateStoreTime},
-		tokens: &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier, estimateStoreTime: generation.EstimateStoreTime},
+		estimateStoreTime: generation.EstimateStoreTime,
+		tokens:            &tokenCache{ttl: time.Duration(l.config.AuthTokenTTLSeconds) * time.Second, outside: l.jwtVerifier, estimateStoreTime: generation.EstimateStoreTime},
 	}
 	if l.needsAuthEnabled && !l.hasCheckedAuth && !s.state.Auth().IsEnabled() {
 		return nil, errors.New("--listen-client-urls has an address beyond loopback, but clients are not authenticated: " +
@@ -236,12 +236,11 @@ func (s *Server) updateMessageLimit() {
 	s.grpc.SetMaxMessageBytes(int(s.getLimits().GetRequestBytes()) + messageOverheadBytes)
 }
 
-// monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request, the token key and the store's date.
+// monitorStore presents an unreachable store as the loss of etcd's leader. It also follows the limit of a request and the token key.
 func (s *Server) monitorStore(endLeadership context.CancelFunc) {
 	wakeup.RunPeriodically(s.drainCtx, monitorInterval, func(time.Time) {
 		s.updateMessageLimit()
 		s.observeTokenKey()
-		s.clock.readTime()
 		if s.hasLeader() {
 			servingStatus := grpc_health_v1.HealthCheckResponse_SERVING
 			if s.listener.checkDisk() != nil {

@@ -107,8 +107,6 @@ func (w *asyncWrite) startProposal() error {
 func (w *asyncWrite) annotateProposal() {
 	if c := &w.proposal; c.Identity.User == "" && (c.Put != nil || c.Txn != nil) {
 		c.Annotations.ProxiedCaller = getProxiedCaller(w.Context)
-	} else if c.Auth != nil && !w.server.state.AcceptsClockReadings() {
-		c.Annotations.HostDate = w.server.clock.selectCredentialDate()
 	}
 }
 

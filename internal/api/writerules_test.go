@@ -66,14 +66,12 @@ func TestPutCannotKeepWhatItsTransactionHasDeleted(t *testing.T) {
 }
 
 func TestKeysOnlyRangeOfWriteHasLease(t *testing.T) {
-	for _, version := range servedVersions {
-		f := startFixture(t)
-		f.backend.commitElsewhere(newFeatureCommand(version), newGrantCommand(1, 1000))
-		kv := pb.NewKVClient(f.dial())
-		for index := range 100 { // The later responses are deferred.
-			request := commandtest.NewTxn(commandtest.NewPut(fmt.Sprint("key", index), "", 1), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), KeysOnly: true})
-			require.EqualValues(t, 1, testassert.RequireOK(kv.Txn(t.Context(), request))(t).Responses[1].GetResponseRange().Kvs[0].Lease)
-		}
+	f := startFixture(t)
+	f.backend.commitElsewhere(newGrantCommand(1, 1000))
+	kv := pb.NewKVClient(f.dial())
+	for index := range 100 { // The later responses are deferred.
+		request := commandtest.NewTxn(commandtest.NewPut(fmt.Sprint("key", index), "", 1), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), KeysOnly: true})
+		require.EqualValues(t, 1, testassert.RequireOK(kv.Txn(t.Context(), request))(t).Responses[1].GetResponseRange().Kvs[0].Lease)
 	}
 }
 

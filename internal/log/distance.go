@@ -8,7 +8,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/topology"
 )
 
-// The messages that measure distances. Release 0.3 ignores them, and its members never count as distant.
+// The messages that measure distances.
 const (
 	kindDistanceQuery  = 60
 	kindDistanceReport = 61

@@ -6,7 +6,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/codec"
 )
 
-// The messages of flow control. Release 0.3 ignores them.
+// The messages of flow control.
 const (
 	kindLinkMark            = 40
 	kindMarkAcknowledgement = 41

@@ -3,7 +3,6 @@ package log
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/pacing"
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -84,8 +82,6 @@ type peerFault struct {
 	maxP99Ratio float64
 	// testStore replaces the store of the test, for a fault that is hardest on another one.
 	testStore string
-	// isAtVersion4 selects the identity checks of feature version 4, which every upgrade passes through.
-	isAtVersion4 bool
 }
 
 func listPeerFaults() []peerFault {
@@ -149,7 +145,7 @@ type faultResult struct {
 func measurePeerFault(t testing.TB, fault peerFault, store string, seed uint64, duration time.Duration) faultResult {
 	const requestRate = 150
 	c := &faultyCluster{testCluster: newTestCluster(t, seed)}
-	c.tuning.LargeEntryBytes, c.confirmsAtOrigin = 1, !fault.isAtVersion4
+	c.tuning.LargeEntryBytes = 1
 	c.adjustConfig = func(config *Config) { config.Transport = faultyTransport{c, *config} }
 	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
 	c.bucket.SplitLatency = store == "split"
@@ -215,47 +211,20 @@ func BenchmarkPeerFaults(b *testing.B) {
 }
 
 // The limits compare simulated times, which do not depend on the machine.
-// runAtEachFeatureVersion runs test as parallel subtests.
-func runAtEachFeatureVersion(t *testing.T, test func(t *testing.T, isAtVersion4 bool)) {
-	for _, version := range []int{4, 5} {
-		t.Run(fmt.Sprint("version-", version), func(t *testing.T) {
-			t.Parallel()
-			test(t, version == 4)
-		})
-	}
-}
-
-func selectReporter(t *testing.T, isKnownIssue bool) assert.TestingT {
-	if isKnownIssue {
-		return knownbug.ExpectFailure(t, "1.60")
-	}
-	return t
-}
-
-func TestPeerFaultsKeepBudgetAndLatency(t *testing.T) { runAtEachFeatureVersion(t, checkPeerFaults) }
-
-func checkPeerFaults(t *testing.T, isAtVersion4 bool) {
+func TestPeerFaultsKeepBudgetAndLatency(t *testing.T) {
+	t.Parallel()
 	const seed, duration, faultFactor = 26, 8 * time.Second, 1.5
 	faults := listPeerFaults()
-	for index := range faults {
-		faults[index].isAtVersion4 = isAtVersion4
-	}
-	// Some partitions are so near their limits at version 4 that they miss them only on some seeds.
-	partitionReporter := selectReporter(t, isAtVersion4)
 	undisturbed := measurePeerFault(t, faults[0], "before", seed, duration)
 	for _, fault := range faults[1:] {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
 			result := measurePeerFault(t, fault, cmp.Or(fault.testStore, "before"), seed, duration)
 			require.LessOrEqual(t, result.putRate, faultFactor*DefaultPutBudget)
-			var reporter assert.TestingT = t
-			if isAtVersion4 && slices.Contains([]string{"cut-off", "unheard", "hears-nobody", "3+4", "3+4-one-way", "3+4-entered", "2+2+3"}, fault.name) {
-				reporter = partitionReporter
-			}
-			assert.LessOrEqual(reporter, result.getRate, faultFactor*4*DefaultPutBudget)
+			assert.LessOrEqual(t, result.getRate, faultFactor*4*DefaultPutBudget)
 			require.Less(t, max(result.writeMax, result.faultyWriteP99), 3000.0)
 			if fault.maxP99Ratio > 0 {
-				assert.LessOrEqual(reporter, result.writeP99, fault.maxP99Ratio*undisturbed.writeP99)
+				assert.LessOrEqual(t, result.writeP99, fault.maxP99Ratio*undisturbed.writeP99)
 			}
 			if fault.name == "503-for-all" {
 				require.Less(t, result.putRate, undisturbed.putRate/4)

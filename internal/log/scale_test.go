@@ -88,7 +88,6 @@ func (s bodyByteCounter) Get(ctx context.Context, key string) ([]byte, error) {
 type scaleScenario struct {
 	// countsPendingReads reports unanswered reads as a figure, instead of failing the test.
 	countsPendingReads bool
-	isAtVersion4       bool
 	// reportsDepths adds the latencies of each level of the trees.
 	reportsDepths bool
 
@@ -109,7 +108,7 @@ type scaleScenario struct {
 // measureScale returns figures by unit. Latencies are in milliseconds, and rates per second.
 func measureScale(t testing.TB, scenario scaleScenario, seed uint64) map[string]float64 {
 	c := &faultyCluster{testCluster: newTestCluster(t, seed)}
-	c.tuning, c.paddingBytes, c.confirmsAtOrigin = scenario.tuning, scenario.paddingBytes, !scenario.isAtVersion4
+	c.tuning, c.paddingBytes = scenario.tuning, scenario.paddingBytes
 	c.tuning.LargeEntryBytes = 1
 	c.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
 	if scenario.delayUnit > 0 {

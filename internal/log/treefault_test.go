@@ -108,16 +108,15 @@ func BenchmarkTreeFaults(b *testing.B) {
 	}
 }
 
-func TestTreeFaultsKeepBudgetAndLatency(t *testing.T) { runAtEachFeatureVersion(t, checkTreeFaults) }
-
-func checkTreeFaults(t *testing.T, isAtVersion4 bool) {
+func TestTreeFaultsKeepBudgetAndLatency(t *testing.T) {
+	t.Parallel()
 	const faultFactor = 1.5
 	for _, fault := range listTreeFaults() {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
-			figures := measureScale(t, scaleScenario{memberCount: 24, tuning: Tuning{FanOut: 2}, writeRate: 300, duration: 6 * time.Second, inject: fault.inject, isAtVersion4: isAtVersion4}, 28)
+			figures := measureScale(t, scaleScenario{memberCount: 24, tuning: Tuning{FanOut: 2}, writeRate: 300, duration: 6 * time.Second, inject: fault.inject}, 28)
 			require.LessOrEqual(t, figures["PUT/s"], faultFactor*DefaultPutBudget)
-			assert.LessOrEqual(selectReporter(t, isAtVersion4 && fault.name == "zone-cut-off"), figures["GET/s"], faultFactor*4*DefaultPutBudget)
+			assert.LessOrEqual(t, figures["GET/s"], faultFactor*4*DefaultPutBudget)
 			require.Less(t, figures["write-p100-ms"], fault.maxWriteMilliseconds)
 			if fault.coreCount > 0 {
 				require.EqualValues(t, fault.coreCount, figures["core-members"])

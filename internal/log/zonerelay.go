@@ -8,7 +8,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logformat"
 )
 
-// kindRelayRequest goes only to members that answer a distanceQuery, which release 0.3 does not.
+// kindRelayRequest goes only to members that answer a distanceQuery.
 const kindRelayRequest = 62
 
 const (

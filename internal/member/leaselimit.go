@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	leaseLimitStatistic   = "memory_lease_limit"
-	memoryBudgetStatistic = "memory_budget_bytes"
+	leaseLimitStatistic = "memory_lease_limit"
 	// One of shortLeaseDivisor leases is reserved for TTLs of up to maxShortLeaseSeconds, so that sessions go on beside leaked leases.
 	shortLeaseDivisor    = 8
 	maxShortLeaseSeconds = 600
@@ -35,8 +34,6 @@ func selectLeaseLimit(ownLimit int64, records []registry.Record, ownID uint64, n
 		}
 		if stated := int64(record.Statistics[leaseLimitStatistic]); stated > 0 {
 			limit = min(limit, stated)
-		} else if totalBytes := int64(record.Statistics[memoryBudgetStatistic]); totalBytes >= budget.MinMemoryBytes { // Release 0.2
-			limit = min(limit, budget.DivideMemory(totalBytes, 0).LeaseCount)
 		}
 	}
 	return limit

@@ -22,7 +22,6 @@ func TestLeaseLimitIsThatOfTheSmallestLiveMember(t *testing.T) {
 	}{
 		"smaller":          {newRecord(2, 0, leaseLimitStatistic, 1000), 1000},
 		"larger":           {newRecord(2, 0, leaseLimitStatistic, 2e6), 1e6},
-		"release 0.2":      {newRecord(2, 0, memoryBudgetStatistic, 1<<30), 638_976},
 		"release 0.1.2":    {newRecord(2, 0, "other", 1), 1e6},
 		"dead":             {newRecord(2, time.Hour, leaseLimitStatistic, 1000), 1e6},
 		"previous process": {newRecord(1, 0, leaseLimitStatistic, 1000), 1e6},

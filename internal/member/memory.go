@@ -54,7 +54,7 @@ func init() {
 	}
 	processStatistics = append(processStatistics,
 		statistic[*member]{leaseLimitStatistic, "The number of leases that fit in the member's memory budget.", func(m *member) float64 { return float64(m.memory.LeaseCount) }},
-		statistic[*member]{memoryBudgetStatistic, "The member's memory budget.", func(m *member) float64 { return float64(m.memory.TotalBytes) }},
+		statistic[*member]{"memory_budget_bytes", "The member's memory budget.", func(m *member) float64 { return float64(m.memory.TotalBytes) }},
 		statistic[*member]{"disk_short", "1 while the file system of --data-dir has too little free space.", func(m *member) float64 { return convertBool(m.disk.isShort.Load()) }},
 		clientStatistic("memory_request_bytes", "Budget held by requests.", func(s budget.Statistics) int64 { return s.RequestBytes }),
 		clientStatistic("memory_stream_bytes", "Budget held by open streams and watches.", func(s budget.Statistics) int64 { return s.StreamBytes }),

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/replica/lease"
@@ -18,9 +17,8 @@ func (r *Replica) newExpirer() *lease.Expirer {
 			return err
 		},
 		Barrier: r.Barrier, IsStoreReachable: r.IsStoreReachable, GetRank: r.getRank, GetLogStatus: r.getLeaseLogStatus,
-		CountLiveMembers:   func() int { return len(r.config.Registry.GetLiveMembers()) },
-		HasPreviousRelease: r.hasPreviousRelease,
-		GetLags:            r.getLags,
+		CountLiveMembers: func() int { return len(r.config.Registry.GetLiveMembers()) },
+		GetLags:          r.getLags,
 	}, r.machine.SnapshotLeases())
 }
 
@@ -32,10 +30,6 @@ func (r *Replica) getLeaseLogStatus() lease.LogStatus {
 		IsPutFailing: status.IsPutFailing, GroupSize: status.GroupSize, IsGroupCongested: status.IsGroupCongested,
 		IsIsolated: status.GroupSize <= 1 && r.config.Scheduler.Now()-status.ConfirmedAt >= unreachableTimeout,
 	}
-}
-
-func (r *Replica) hasPreviousRelease() bool {
-	return slices.ContainsFunc(r.config.Registry.GetLiveMembers(), func(member registry.Member) bool { return member.FeatureVersion == command.FeatureStrictApply })
 }
 
 // getLags uses the cached records, and requests newer ones for the next call.

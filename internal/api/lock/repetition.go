@@ -76,8 +76,7 @@ func (s *Service) JoinSharedCandidate(ctx context.Context, put *pb.PutRequest, c
 			return call, nil
 		} else if !errors.Is(err, ErrSessionExpired) {
 			creation.WithdrawCandidate()
-			// Below this version, a member of release 0.3 may still delete a key whose mod revision is unchanged.
-			if creation.isRefusedForSpace(err) && s.config.State.Settings().FeatureVersion >= command.FeatureOperator {
+			if creation.isRefusedForSpace(err) {
 				if pinErr := call.pinOwner(); pinErr == nil {
 					return call, nil
 				} else if !errors.Is(pinErr, ErrSessionExpired) {

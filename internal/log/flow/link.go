@@ -187,7 +187,7 @@ func (l *Link) getOverdueTime() time.Duration {
 	return max(l.pingedAt-l.marks[0].sentAt, 0)
 }
 
-// GetQueueDelay returns how long bulk data waits. It is 0 for a peer that does not answer, such as one of release 0.3.
+// GetQueueDelay returns how long bulk data waits. It is 0 for a peer that does not answer.
 func (l *Link) GetQueueDelay(now time.Duration) time.Duration {
 	delay := l.measureDelay(0, now)
 	// A queue in the network delays the pings too. For up to MaxDelay, a peer that is heard but does not answer shows one.

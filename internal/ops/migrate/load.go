@@ -19,7 +19,6 @@ import (
 	"github.com/nilvane/tailrace/internal/replica/checkpoint"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
-	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
 )
 
@@ -120,11 +119,6 @@ func createState(ctx context.Context, options Options, revision int64, source st
 		ClusterID: options.Identity.ClusterID, InitialSettings: options.Identity.InitialSettings,
 		Directory: filepath.Join(options.Directory, "state"), CacheSize: cacheSize,
 	}
-	summary := source.GetSummary()
-	if options.Identity.InitialSettings.FeatureVersion < command.FeatureAgeClock {
-		summary.Auth = summary.Auth.LimitDisputedDates(logTime)
-	}
-	source = summaryOverride{source, summary}
 	if err := state.Create(stateOptions, seed, trackProgress(ctx, source, options.Logger, "loading keys")); err != nil {
 		return nil, err
 	}

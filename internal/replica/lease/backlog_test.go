@@ -4,13 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 // Renewals wait in the same backlog as the member's own barriers and proposals, although earlier entries keep committing.
 func TestStalledStoreCallsInterruptTimersWhileEntriesCommit(t *testing.T) {
 	const stall, entryInterval = 2400 * time.Millisecond, 200 * time.Millisecond
-	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+	runCluster(t, 1, func(c *cluster) {
 		c.grantLeases(1, 5)
 		c.sleep(3500 * time.Millisecond)
 		c.outageStart, c.outageEnd = c.sim.Now(), c.sim.Now()+stall

@@ -63,8 +63,6 @@ type Config struct {
 	GetRank func() int
 	// CountLiveMembers includes this one. It does not block.
 	CountLiveMembers func() int
-	// HasPreviousRelease reports whether a live member runs release 0.3. It does not block.
-	HasPreviousRelease func() bool
 	// GetLogStatus does not block.
 	GetLogStatus func() LogStatus
 	// GetLags does not block, so its result may be from the previous call.
@@ -369,7 +367,7 @@ func (e *Expirer) getTimeSinceTick() time.Duration { return e.timers.serving.now
 func (e *Expirer) newTickIfDue(rank time.Duration) *command.LeaseTick {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !e.timers.serving.isServing || e.getTimeSinceTick()-rank*rankDelay < e.timers.getTickInterval() || e.leavesTickToPreviousRelease() {
+	if !e.timers.serving.isServing || e.getTimeSinceTick()-rank*rankDelay < e.timers.getTickInterval() {
 		return nil
 	}
 	return e.newTick()
@@ -389,7 +387,7 @@ func (e *Expirer) LogElapsedTime(ctx context.Context) {
 
 func (e *Expirer) proposeEarlyTick(ctx context.Context) {
 	e.mutex.Lock()
-	tick, isNeeded := e.newTick(), e.timers.getTickInterval() != never && e.getTimeSinceTick() >= minTickInterval && !e.leavesTickToPreviousRelease()
+	tick, isNeeded := e.newTick(), e.timers.getTickInterval() != never && e.getTimeSinceTick() >= minTickInterval
 	e.mutex.Unlock()
 	if isNeeded && e.config.IsStoreReachable() {
 		e.propose(ctx, command.Command{LeaseTick: tick})

@@ -54,22 +54,15 @@ type member struct {
 	*Expirer
 	process       *simscheduler.Process
 	observedCount int
-	// isPreviousRelease makes the member ignore age queries.
-	isPreviousRelease bool
+	// ignoresAgeQueries makes the member answer no age query.
+	ignoresAgeQueries bool
 }
 
 // startTime is the store's time at the start, in Unix milliseconds.
 const startTime = 1_800_000_000_000
 
-// runCluster runs test at each feature version at which a member serves.
 func runCluster(t *testing.T, memberCount int, test func(*cluster)) {
-	for settings := command.DefaultSettings(); settings.FeatureVersion >= command.FeatureStrictApply; settings.FeatureVersion-- {
-		runClusterWithSettings(t, settings, memberCount, test)
-	}
-}
-
-func runClusterWithSettings(t *testing.T, settings command.Settings, memberCount int, test func(*cluster)) {
-	machine, err := state.Open(state.Options{Directory: "state", FS: vfs.NewMem(), Deterministic: true, InitialSettings: settings})
+	machine, err := state.Open(state.Options{Directory: "state", FS: vfs.NewMem(), Deterministic: true, InitialSettings: command.DefaultSettings()})
 	require.NoError(t, err)
 	defer machine.Close()
 	sim := simscheduler.New(1)
@@ -100,7 +93,7 @@ func (c *cluster) replaceMember(rank int) {
 			}
 			entry.Batches[0].NeedsResults = isOwn
 			m.Observe(changes)
-			if !m.isPreviousRelease {
+			if !m.ignoresAgeQueries {
 				m.ObserveMessages([]state.Entry{entry})
 			}
 		}
@@ -130,9 +123,8 @@ func (c *cluster) replaceMember(rank int) {
 			return c.allowsReads || c.sim.Now() < c.outageStart+detectionDelay || c.sim.Now() >= c.outageEnd
 		},
 		GetRank: func() int { return rank }, CountLiveMembers: func() int { return len(c.members) },
-		GetLogStatus:       func() LogStatus { return c.getLogStatus(m.process) },
-		HasPreviousRelease: func() bool { return c.members[0].isPreviousRelease },
-		GetLags:            func() Lags { return c.lags },
+		GetLogStatus: func() LogStatus { return c.getLogStatus(m.process) },
+		GetLags:      func() Lags { return c.lags },
 	}, c.machine.SnapshotLeases())
 	m.process.Go(func() { _ = m.Run(c.ctx) })
 	m.process.Go(func() {
@@ -318,7 +310,7 @@ func TestStallsDelayExpiryByTheirDurationAndOneGracePeriod(t *testing.T) {
 
 func TestMassExpiryHasOneProposer(t *testing.T) {
 	const leaseCount = 60_000
-	runClusterWithSettings(t, command.DefaultSettings(), 3, func(c *cluster) {
+	runCluster(t, 3, func(c *cluster) {
 		c.grantLeases(leaseCount, 5)
 		c.requireExpiryBetween(5*time.Second, 7*time.Second)
 		assert.Equal(t, leaseCount/maxExpiriesPerCommand, c.proposalCounts[command.KindLeaseExpire])
@@ -327,7 +319,7 @@ func TestMassExpiryHasOneProposer(t *testing.T) {
 
 func TestMembersTakeTurnsForTheirPartsOfAMassExpiry(t *testing.T) {
 	const memberCount, leasesPerMember = 3, 20_000
-	runClusterWithSettings(t, command.DefaultSettings(), memberCount, func(c *cluster) {
+	runCluster(t, memberCount, func(c *cluster) {
 		for c.renewerRank = range memberCount {
 			c.commit(slices.Repeat([]command.Command{{LeaseGrant: &pb.LeaseGrantRequest{TTL: 5}}}, leasesPerMember)...)
 		}

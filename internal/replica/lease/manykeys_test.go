@@ -15,7 +15,7 @@ import (
 // It runs one task at a time, and the invariant checks of an instrumented Pebble would make it take ten minutes.
 func TestLeasesWithManyKeysExpireTogether(t *testing.T) {
 	const leaseCount, keyCount = 60, 2000
-	runClusterWithSettings(t, command.DefaultSettings(), 1, func(c *cluster) {
+	runCluster(t, 1, func(c *cluster) {
 		c.latency = 800 * time.Millisecond
 		c.grantLeases(leaseCount, 5)
 		for id := range int64(leaseCount) {

@@ -44,7 +44,7 @@ func TestRemainingTimeIsALowerBoundWhateverTheDate(t *testing.T) {
 
 func TestAgesOutlastTheReplacementOfAllMembers(t *testing.T) {
 	const leaseCount, ttl = 2*maxAnswerAges + 10, time.Hour
-	runClusterWithSettings(t, command.DefaultSettings(), 2, func(c *cluster) {
+	runCluster(t, 2, func(c *cluster) {
 		c.readsTail = true
 		ends := map[int64]time.Duration{}
 		for id := int64(1); id <= leaseCount; id++ {
@@ -89,26 +89,12 @@ func TestAnswerFromBeforeTheQueryIsIgnored(t *testing.T) {
 	})
 }
 
-func TestLeaseClockBoundsTheRemainingTimeBesideThePreviousRelease(t *testing.T) {
-	const ttl = 1000 * time.Second
-	runCluster(t, 2, func(c *cluster) {
-		c.members[0].isPreviousRelease = true
-		c.grantLeases(1, int64(ttl.Seconds()))
-		for c.sim.Now() < ttl-time.Minute {
-			c.members[1].process.Kill()
-			c.sleep(40 * time.Second)
-			c.replaceMember(1)
-			c.requireRemainingTime(c.members[1], 1, ttl, 200*time.Second)
-		}
-	})
-}
-
 // The renewer ignores the queries, as if each answer came too late, but no record says so.
 func TestLeaseClockBoundsTheRemainingTimeWithoutAnswers(t *testing.T) {
 	const ttl = 1000 * time.Second
 	expected := knownbug.ExpectFailure(t, "11.10")
 	runCluster(t, 2, func(c *cluster) {
-		c.renewerRank, c.members[1].isPreviousRelease = 1, true
+		c.renewerRank, c.members[1].ignoresAgeQueries = 1, true
 		c.grantLeases(1, int64(ttl.Seconds()))
 		for c.sim.Now() < ttl-time.Minute {
 			c.members[0].process.Kill()
@@ -116,25 +102,6 @@ func TestLeaseClockBoundsTheRemainingTimeWithoutAnswers(t *testing.T) {
 			c.replaceMember(0)
 			c.sleep(ageAnswerTimeout)
 			assert.LessOrEqual(expected, c.members[0].GetRemainingTime(1), ttl-c.sim.Now()+expiryMargin)
-		}
-	})
-}
-
-// The record of a crashed member stays live for a while.
-func TestLeaseClockBoundsTheRemainingTimeAfterACrashOfThePreviousRelease(t *testing.T) {
-	const ttl = 130 * time.Second
-	runCluster(t, 3, func(c *cluster) {
-		c.members[0].isPreviousRelease = true
-		c.grantLeases(1, int64(ttl.Seconds()))
-		c.killMembers(0)
-		c.replaceMember(1)
-		for range 3 {
-			c.sleep(40 * time.Second)
-			c.replaceMember(2)
-			for _, m := range c.members[1:] {
-				c.requireRemainingTime(m, 1, ttl, ttl)
-			}
-			c.members[2].process.Kill()
 		}
 	})
 }

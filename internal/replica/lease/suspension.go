@@ -9,7 +9,7 @@ import (
 )
 
 // These positions mark an expiry as a message to the other members' timers. Every release applies it as a no-op.
-// Members of release 0.3 log further messages with the two positions below suspensionPosition, which need no answer.
+// Logs of release 0.3 have further messages at the two positions below suspensionPosition.
 const (
 	suspensionPosition  = math.MaxUint64
 	ageQueryPosition    = suspensionPosition - 3

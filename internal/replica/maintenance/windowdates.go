@@ -27,10 +27,7 @@ func (c *Collector) planWindowAssuming(current catalog.Catalog, defaultDate int6
 		if !isKnown {
 			date = defaultDate
 		}
-		if c.config.Machine.AcceptsClockReadings() {
-			return max(date, end.Add(-c.config.MeasureCheckpointAge(id)).UnixMilli())
-		}
-		return date
+		return max(date, end.Add(-c.config.MeasureCheckpointAge(id)).UnixMilli())
 	})
 	return current.PlanWindow(c.config.Machine.Settings().RecoveryWindow, end)
 }

@@ -75,19 +75,6 @@ func (s *State) SettleDisputedDates(date int64) (*State, []Record) {
 	return next.finishRecords()
 }
 
-// LimitDisputedDates returns a copy for a new cluster at feature version 4 whose log starts at date, and so needs no correction that would settle them.
-func (s *State) LimitDisputedDates(date int64) *State {
-	next := s.beginChange()
-	for name, account := range s.users.iterateRows() {
-		if account.disputedDate > date {
-			limited := *account
-			limited.disputedDate = date
-			next.users.set(name, &limited)
-		}
-	}
-	return next.State
-}
-
 func hashUserName(name string) string {
 	digest := sha256.Sum256([]byte(name))
 	return string(digest[:8])
