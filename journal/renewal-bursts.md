@@ -118,3 +118,35 @@ It granted 28,000-48,000 leases there, against 66,000 for pacing. These runs pre
 
 With three members on one core, a stall of their processors also ends keep-alive streams as bypassed or without a leader: 0-366 streams in six runs. Runs that ended none closed as many channels
 (278, 302 and 1,504), so that loop is not the main cause, and was left. [3.21](bugs/3.21-renewal-burst-outruns-cpu.md) has the trace.
+
+## Standing renewals that fill the processors
+
+Three members shared one core, and the clients and the store had three others (`BenchmarkGrantBurst -leases 250000 -clients 250 -member-cpus`). With `-grant-ttl 15s`, about 80,000 leases fill that core.
+A throwaway build counted each second. In one collapse, 2,500 renewals a second came due on a member, which read 25,000 requests, proposed 10,000 commands and sent up to 8,000 hedges.
+
+Each row adds a change to those above it, and is one run with the counters.
+
+| Change | Closed channels | Slowest first response, s | Granted, thousands |
+|---|---|---|---|
+| None, with a TTL of 60 s | 1,276 | 6.0 | 170 |
+| A repeat shares the command in flight, after a barrier; TTL of 60 s | 0 | 3.3 | 194 |
+| The same with a TTL of 15 s, as in all rows below | 3,802 | 6.1 | 91 |
+| First renewals pass the window. After a backlog, the window of grants may fall to 1, and gains 10 a second | 0 | 5.0 | 71 |
+| A peer with a backlog declines hedges (not kept) | 91 | 5.8 | 89 |
+| A backlog cuts the window of grants to 64 at once. A lag of apply of 200 ms limits the window of renewals for 2 s | 0 | 3.7 | 79 |
+| Retries before an urgent request pass the window too (without counters) | 1 | 5.4 | 78 |
+| During a backlog, hedges need a lag of 1 s | 0 | 1.8 | 72 |
+
+**A shared repeat** needs three things. The barrier shows a revocation or a change of permissions that was acknowledged before the repeat. The renewer restarts its own timer.
+The other members count from the command, but add their failover period, so the repeat must be within that. Otherwise it gets a command, as it does if another member has since renewed the lease.
+Its TTL in the response counts from the proposal, so that promise needs no failover period. A barrier has no hedge, so a repeat also gets a command once a hedge has won on its stream.
+
+**Why grants slow down so early.** A lease adds its load a third of its TTL after the grant. In the row with 3,802, each member granted 1,000-1,900 leases a second at a latency of 0.4 s until 2 s before the collapse.
+
+**The window of renewals fed itself.** It grows with the latency, which on saturated processors grows with the window. The lag of apply was to prevent that, but most samples were 0 while commits took 2 s.
+
+Costs and limits:
+
+- For 30 s after a backlog (2,048 renewals in flight for 0.5 s), a member grants some hundred leases a second at most, and about one while it lasts. That also holds if a slow store or one client causes the backlog.
+- That one slot remains, so that no client can stop the grants of all others. A load that keeps granting for hours beside a lasting backlog can therefore still exceed the capacity.
+- A member that loses much of its CPU, or takes over the clients of others, can have more standing renewals than it can serve. No limit on grants prevents that.

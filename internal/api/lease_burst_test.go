@@ -1,19 +1,17 @@
 package api
 
 import (
-	"container/heap"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	wire "github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state/auth"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -77,6 +75,14 @@ func TestHedgesCountAsAnsweredIfEveryPeerLagsToo(t *testing.T) {
 	require.False(t, queue.hedges.areUnanswered.Load())
 }
 
+func TestBacklogIsHedgedOnlyFromALongLag(t *testing.T) {
+	queue := &renewalQueue{latency: repeatInterval}
+	require.True(t, queue.needsHedges(minHedgeLag))
+	queue.proposedCount = renewalWindow
+	require.False(t, queue.needsHedges(minBacklogHedgeLag-1))
+	require.True(t, queue.needsHedges(minBacklogHedgeLag))
+}
+
 func TestWindowGrowsForASlowStoreButNotBehindApply(t *testing.T) {
 	peers, now := &peerFixture{}, time.Now()
 	queue, overdue := &renewalQueue{server: &Server{peers: peers}}, &renewalStream{readyAt: now.Add(-time.Minute), allowedDelay: maxRenewalDelay}
@@ -99,6 +105,9 @@ func TestWindowFollowsTheCommitLatency(t *testing.T) {
 	require.Equal(t, renewalWindow<<maxWindowDoublings, queue.computeWindow(stream, now))
 	peers.lag.Store(int64(minBacklogLag))
 	require.Equal(t, renewalWindow, queue.computeWindow(stream, now), "apply causes the latency")
+	queue.refillWindow(time.Hour)
+	peers.lag.Store(0)
+	require.Equal(t, renewalWindow, queue.computeWindow(stream, now), "apply has just lagged")
 }
 
 func TestStallEndsAStreamWithProposalsOnlyNearItsDeadline(t *testing.T) {
@@ -128,39 +137,22 @@ func TestStallEndsAStreamWithProposalsOnlyNearItsDeadline(t *testing.T) {
 	})
 }
 
-func TestRepeatOfAnAnsweredRenewalFollowsTheWaitingStreams(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		queue := &renewalQueue{server: &Server{}, proposedCount: 2 * renewalWindow << maxWindowDoublings}
-		answered, waiting := queue.openStream(func(error) {}), queue.openStream(func(error) {})
-		first := &renewal{stream: answered, proposedAt: time.Now()}
-		answered.newest = map[int64]*renewal{first.id: {stream: answered, allowedDelay: maxUrgentDelay}}
-		time.Sleep(time.Second)
-		queue.markReady(&renewal{stream: waiting, allowedDelay: maxRenewalDelay}, time.Now())
-		time.Sleep(time.Second)
-		queue.finishRenewal(first, &pb.LeaseKeepAliveResponse{TTL: 60}, nil, false)
-		require.Len(t, queue.waiting, 2)
-		require.Same(t, waiting, queue.waiting[0])
-	})
-}
-
-func TestRepeatHasTheUrgencyOfTheRequestsBehindIt(t *testing.T) {
+func TestFirstRenewalsAndRetriesBeforeThemPassAFullWindow(t *testing.T) {
 	f := startFixture(t)
-	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(1, 1000))))
-	// This queue proposes nothing, because its window is full.
-	queue := &renewalQueue{server: f.server, proposedCount: 2 * renewalWindow << maxWindowDoublings, busyStreams: map[*renewalStream]struct{}{}}
-	for isUrgentBehind, expectedDelay := range map[bool]time.Duration{false: maxRenewalDelay, true: maxUrgentDelay} {
-		stream := queue.openStream(func(error) {})
-		first := stream.requestRenewal(1, auth.Identity{})
-		first.proposedAt = time.Now()
-		stream.requestRenewal(1, auth.Identity{})
-		if isUrgentBehind {
-			stream.requestRenewal(2, auth.Identity{})
-		}
-		heap.Remove(&queue.waiting, stream.heapIndex)
-		stream.ready = nil
-		queue.finishRenewal(first, &pb.LeaseKeepAliveResponse{TTL: 1000}, nil, false)
-		require.Equal(t, expectedDelay, stream.allowedDelay)
+	renew := command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: 1}}
+	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(1, 1000), newGrantCommand(2, 1000))))
+	require.NoError(t, getError(f.backend.applyCommands(renew)))
+	time.Sleep(time.Millisecond)
+	f.backend.closeGate(t)
+	queue := &renewalQueue{server: f.server, proposedCount: renewalWindow << maxBacklogDoublings, laggedAt: time.Now().Add(time.Hour), busyStreams: map[*renewalStream]struct{}{}}
+	isProposed := func(id int64, blocksUrgentRequest bool) bool {
+		r, _ := queue.openStream(func(error) {}).requestRenewal(id, auth.Identity{}, blocksUrgentRequest)
+		return !r.proposedAt.IsZero()
 	}
+	require.False(t, isProposed(1, false), "a later renewal")
+	require.False(t, isProposed(3, false), "a missing lease")
+	require.True(t, isProposed(2, false), "a first renewal")
+	require.True(t, isProposed(1, true), "a retry")
 }
 
 // fillStream returns once maxPendingRenewals wait at the closed gate of the backend.
@@ -185,11 +177,11 @@ func TestGrantsArePacedOnlyDuringABacklogOfRenewals(t *testing.T) {
 	setRenewals(renewalWindow, repeatInterval-1)
 	require.False(t, queue.hasBacklog(), "a full window alone")
 	setRenewals(renewalWindow, repeatInterval)
-	waitUntil(t, func() bool { return queue.grants.getSize() == minGrantWindow })
+	waitUntil(t, func() bool { return queue.grants.getSize() == 1 })
 
-	// The second half passes only after the first has given up its slots, although no renewal follows.
+	// The second passes only after the first has given up its slot, although no renewal follows.
 	leases := pb.NewLeaseClient(f.dial())
-	for range 2 * minGrantWindow {
+	for range 2 {
 		require.NoError(t, getError(leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 600})))
 	}
 	require.Error(t, getError(leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 1 << 60})))
@@ -251,6 +243,15 @@ func TestGrantWindowFollowsTheFirstRenewals(t *testing.T) {
 		time.Sleep(grantWindowPeriod)
 		window.adjustSize(false)
 		require.EqualValues(t, 1000, admitGrants(), "the limit has ended")
+
+		window.adjustSize(true)
+		require.EqualValues(t, minGrantWindow/2, window.size, "a backlog")
+		time.Sleep(grantWindowPeriod)
+		window.adjustSize(false)
+		require.EqualValues(t, minGrantWindow/2+1, window.size, "the next wave of renewals may be yet to come")
+		time.Sleep(backlogPeriod)
+		window.adjustSize(false)
+		require.Zero(t, window.size)
 	})
 }
 
@@ -266,26 +267,11 @@ func TestRepeatsBeyondTheLimitOfRenewalsShareOneCommand(t *testing.T) {
 	}
 	// Once the last request is proposed, the handler has read all others.
 	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 2}))
-	f.backend.waitUntilBlocked(t, 2)
+	f.waitUntilProposed(t, 2)
 	openGate()
 	for range requestCount {
 		require.Positive(t, testassert.RequireOK(stream.Recv())(t).TTL)
 	}
 	require.Zero(t, testassert.RequireOK(stream.Recv())(t).TTL)
-	require.EqualValues(t, 3, f.backend.machine.Position()-position)
-}
-
-// Responses are in order, so a commit of 2.5 s then takes all of firstResponseTimeout.
-func TestFirstRenewalBehindARepeatWaitsForOneCommit(t *testing.T) {
-	f := startFixture(t)
-	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(1, 1000), newGrantCommand(2, 1000))))
-	f.backend.closeGate(t)
-	stream := f.server.renewals.openStream(func(error) {})
-	defer stream.close()
-	stream.requestRenewal(1, auth.Identity{})
-	repeat, first := stream.requestRenewal(1, auth.Identity{}), stream.requestRenewal(2, auth.Identity{})
-	stream.queue.mutex.Lock()
-	defer stream.queue.mutex.Unlock()
-	require.NotZero(t, first.proposedAt)
-	assert.NotZero(knownbug.ExpectFailure(t, "3.21"), repeat.proposedAt, "the repeat waits for an earlier commit")
+	require.EqualValues(t, 2, f.backend.machine.Position()-position)
 }

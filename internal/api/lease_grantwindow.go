@@ -15,8 +15,11 @@ const (
 	// to the client's own queues. On a slow store, that limit is storeLatencyFactor times the fastest recent commit.
 	maxFirstRenewalDelay = 700 * time.Millisecond
 	storeLatencyFactor   = 3
-	// minGrantWindow keeps a backlog from stopping the clients that need few leases.
+	// minGrantWindow is the least size without a backlog of renewals. During one it is the greatest, and a single slot may serve the clients in turn.
 	minGrantWindow = 64
+	// For backlogPeriod after a backlog, the window gains only one slot in each monitorInterval. A lease adds
+	// its load a third of its TTL after its grant, so faster grants would exceed the capacity before any renewal is slow.
+	backlogPeriod = 30 * time.Second
 	// grantHoldTime ends the wait for a first renewal, which may go to another member, or never come.
 	grantHoldTime = 500 * time.Millisecond
 	// grantWindowPeriod is how long a limit outlasts its cause, and how long a commit counts as recent.
@@ -30,8 +33,8 @@ type grantWindow struct {
 
 	mutex sync.Mutex
 	// size is 0 while there is no limit.
-	size      int64
-	reducedAt time.Time
+	size                 int64
+	reducedAt, backlogAt time.Time
 	// grantedAt has, by lease ID, the grants that have finished and keep a slot.
 	grantedAt map[int64]time.Time
 	// maxDelay is that of the first renewals since the last adjustSize.
@@ -83,17 +86,24 @@ func (w *grantWindow) adjustSize(hasBacklog bool) {
 	latest, previous := w.minLatencies[0], w.minLatencies[1]
 	minLatency := min(cmp.Or(latest, previous), cmp.Or(previous, latest))
 	delayLimit := min(max(maxFirstRenewalDelay, storeLatencyFactor*minLatency), firstResponseTimeout/2)
+	minSize, growth := int64(minGrantWindow), w.size/32+minGrantWindow/8
+	if hasBacklog {
+		w.size, w.backlogAt = min(cmp.Or(w.size, math.MaxInt64), minGrantWindow), now
+	}
+	if now.Sub(w.backlogAt) < backlogPeriod {
+		minSize, growth = 1, 1
+	}
 	switch {
 	case hasBacklog || w.maxDelay > delayLimit:
 		// The renewals that are answered in the meantime show the previous size.
 		if now.Sub(w.reducedAt) > max(w.maxDelay, delayLimit)/2 {
-			w.size, w.reducedAt = max(cmp.Or(w.size, gate.InFlightCount)/2, minGrantWindow), now
+			w.size, w.reducedAt = max(cmp.Or(w.size, gate.InFlightCount)/2, minSize), now
 		}
 	case w.size == 0:
-	case gate.WaitingCount == 0 && now.Sub(w.reducedAt) >= grantWindowPeriod:
+	case gate.WaitingCount == 0 && now.Sub(w.reducedAt) >= grantWindowPeriod && now.Sub(w.backlogAt) >= backlogPeriod:
 		w.size = 0
-	case gate.WaitingCount > 0 && w.maxDelay < delayLimit*2/3:
-		w.size += w.size/32 + minGrantWindow/8
+	case (gate.WaitingCount > 0 || w.size < minGrantWindow) && w.maxDelay < delayLimit*2/3:
+		w.size += growth
 	}
 	w.gates.SetGrantWindow(cmp.Or(w.size, math.MaxInt64))
 	if w.maxDelay = 0; now.Sub(w.periodStartedAt) >= grantWindowPeriod {

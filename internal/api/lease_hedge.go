@@ -20,6 +20,8 @@ import (
 // client gives up. It therefore hedges: a peer proposes a copy, and returns its result.
 const (
 	minHedgeLag = 50 * time.Millisecond
+	// minBacklogHedgeLag applies during a backlog of renewals. That makes the members lag in turn, and every member applies each hedge.
+	minBacklogHedgeLag = time.Second
 	// minHedgeDelay is the least time from a proposal to its hedge, and between its hedges.
 	minHedgeDelay = 150 * time.Millisecond
 	// hedgeLifetime keeps a peer that was paused from renewing a lease that is abandoned by then.
@@ -104,11 +106,15 @@ func (h *renewalHedges) getQueue(r *renewal) *hedgeQueue {
 	return &h.otherQueue
 }
 
+func (q *renewalQueue) needsHedges(lag time.Duration) bool {
+	return lag >= minBacklogHedgeLag || lag >= minHedgeLag && !q.hasBacklog()
+}
+
 // sendHedges asks one more peer for each renewal that is overdue, within its hedgeBudget.
 func (q *renewalQueue) sendHedges() {
 	peers := q.server.peers
 	lag := peers.GetLag()
-	if lag < minHedgeLag {
+	if !q.needsHedges(lag) {
 		return
 	}
 	for peerID, requests := range q.takeHedges(peers.ListPeerIDs()) {
@@ -270,6 +276,7 @@ func (q *renewalQueue) receiveHedgeResults(peerID uint64, payload []byte) {
 			q.hedges.preferredPeerID, q.hedges.answeredAt = peerID, time.Now()
 			q.hedges.getQueue(hedged).budget.refundCharge()
 			q.removeProposed(hedged)
+			hedged.stream.hedgedCount.Add(1)
 			q.finishRenewal(hedged, &pb.LeaseKeepAliveResponse{Header: &pb.ResponseHeader{Revision: result.revision}, ID: hedged.id, TTL: result.ttl}, result.err, false)
 		}
 	}

@@ -3,12 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/nilvane/tailrace/internal/base/renewalpath"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
@@ -30,6 +32,8 @@ type keepAliveRequest struct {
 	renewal *renewal
 	// attempt counts from 1.
 	attempt int
+	// barrier is set while the request needs checkRepeat, because its renewal was proposed before it arrived.
+	barrier *repeatBarrier
 }
 
 // getTTL returns the TTL that a successful renewal can promise from now on.
@@ -56,7 +60,7 @@ type keepAliveCall struct {
 	denial error
 }
 
-// LeaseKeepAlive answers each request once and in order, from a command that was proposed after it arrived.
+// LeaseKeepAlive answers each request once and in order, from a command or a barrier that began after it arrived.
 func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) error {
 	ctx, cancel := context.WithCancelCause(transport.Context())
 	defer cancel(nil)
@@ -72,7 +76,7 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) e
 	})
 	call := keepAliveCall{leaseService: s, stream: s.renewals.openStream(cancel)}
 	call.stream.configure(span, newClientDiverter(ctx), requiresLeader(ctx))
-	defer call.stream.close()
+	defer call.close()
 	span.Release(1)
 
 	for ids != nil && call.denial == nil || len(call.pending) > 0 {
@@ -100,6 +104,13 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) e
 	return call.denial
 }
 
+func (c *keepAliveCall) close() {
+	for _, request := range c.pending {
+		c.endRepeats(request.renewal, false)
+	}
+	c.stream.close()
+}
+
 func (c *keepAliveCall) acceptsRequests() bool {
 	return c.renewalCount < maxPendingRenewals && len(c.pending) < maxPendingRequests && c.denial == nil
 }
@@ -111,25 +122,35 @@ func (c *keepAliveCall) addRequests(ctx context.Context, id int64, ids <-chan in
 	if err != nil {
 		return err
 	}
-	for ; ; id, waitingCount = <-ids, waitingCount-1 {
-		c.pending = append(c.pending, keepAliveRequest{c.acquireRenewal(id, identity), 1})
+	var barrier *repeatBarrier
+	for hedgedCount := c.stream.hedgedCount.Load(); ; id, waitingCount = <-ids, waitingCount-1 {
+		r, wasProposed := c.acquireRenewal(id, identity, false)
+		request := keepAliveRequest{renewal: r, attempt: 1}
+		if wasProposed {
+			if barrier == nil {
+				barrier = c.stream.startRepeatBarrier(identity, hedgedCount)
+			}
+			request.barrier = barrier
+		}
+		c.pending = append(c.pending, request)
 		if c.stream.origin.Release(1); waitingCount == 0 || !c.acceptsRequests() {
 			return nil
 		}
 	}
 }
 
-func (c *keepAliveCall) acquireRenewal(id int64, identity auth.Identity) *renewal {
-	r := c.stream.requestRenewal(id, identity)
+func (c *keepAliveCall) acquireRenewal(id int64, identity auth.Identity, blocksUrgentRequest bool) (r *renewal, wasProposed bool) {
+	r, wasProposed = c.stream.requestRenewal(id, identity, blocksUrgentRequest)
 	if r.requestCount++; r.requestCount == 1 {
 		c.renewalCount++
 	}
-	return r
+	return r, wasProposed
 }
 
-func (c *keepAliveCall) releaseRenewal(r *renewal) {
+func (c *keepAliveCall) releaseRenewal(r *renewal, isAnswered bool) {
 	if r.requestCount--; r.requestCount == 0 {
 		c.renewalCount--
+		c.endRepeats(r, isAnswered)
 	}
 }
 
@@ -137,12 +158,16 @@ func (c *keepAliveCall) releaseRenewal(r *renewal) {
 func (c *keepAliveCall) sendResponses(ctx context.Context, transport pb.Lease_LeaseKeepAliveServer) error {
 	for len(c.pending) > 0 && c.pending[0].renewal.isDone.Load() {
 		oldest := c.pending[0].renewal
+		needsCommand := c.checkRepeat(&c.pending[0])
 		ttl := oldest.getTTL()
-		if ttl == 0 && oldest.needsRetry() {
+		if needsCommand || ttl == 0 && oldest.needsRetry() {
 			return c.retryRenewals(ctx)
 		}
+		if c.pending[0].barrier != nil {
+			return nil
+		}
 		c.pending[0], c.pending = keepAliveRequest{}, c.pending[1:]
-		c.releaseRenewal(oldest)
+		c.releaseRenewal(oldest, true)
 		if oldest.err != nil {
 			c.denial = cmp.Or(c.denial, oldest.err)
 			continue
@@ -162,15 +187,24 @@ func (c *keepAliveCall) retryRenewals(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for index, request := range c.pending {
-		if !request.renewal.needsRetry() {
+	// Responses are in order, so an urgent request waits for the retries before it.
+	blocksUrgentRequest := slices.ContainsFunc(c.pending, func(request keepAliveRequest) bool { return request.renewal.allowedDelay <= maxUrgentDelay })
+	for index := range c.pending {
+		request := &c.pending[index]
+		switch needsRetry := request.renewal.needsRetry(); {
+		case needsRetry && request.attempt == maxRenewalAttempts:
+			return rpctypes.ErrGRPCTimeout
+		case needsRetry:
+			request.attempt++
+		case !c.checkRepeat(request):
 			continue
 		}
-		if request.attempt == maxRenewalAttempts {
-			return rpctypes.ErrGRPCTimeout
-		}
-		c.releaseRenewal(request.renewal)
-		c.pending[index] = keepAliveRequest{c.acquireRenewal(request.renewal.id, identity), request.attempt + 1}
+		// The next renewal needs no barrier: it began after the previous one was done, and so after the request.
+		c.releaseRenewal(request.renewal, false)
+		request.renewal, _ = c.acquireRenewal(request.renewal.id, identity, blocksUrgentRequest)
+		request.barrier = nil
 	}
+	// The oldest request may have passed checkRepeat by now.
+	wakeup.Notify(c.stream.hasResults)
 	return nil
 }

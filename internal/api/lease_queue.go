@@ -29,9 +29,13 @@ const (
 	// The window also grows by renewalWindow for each windowPeriod that a commit takes. Other writes are delayed by
 	// the rate of renewals, which a slow commit would otherwise lower just when the clients begin to repeat them.
 	windowPeriod = 200 * time.Millisecond
-	// maxBacklogDoublings replaces maxWindowDoublings while apply lags by minBacklogLag.
+	// maxBacklogDoublings replaces maxWindowDoublings while apply lags by minBacklogLag, and for backlogLagPeriod
+	// afterwards. On saturated processors the queue moves between apply and the other steps of a commit.
 	maxBacklogDoublings = 2
-	minBacklogLag       = 500 * time.Millisecond
+	minBacklogLag       = 200 * time.Millisecond
+	backlogLagPeriod    = 2 * time.Second
+	// priorityWindow replaces the window for the first renewal of an existing lease, which so precedes those that have time left.
+	priorityWindow = 2 * renewalWindow << maxBacklogDoublings
 	// The allowed delay is a part of the time that the lease has left, and at most maxRenewalDelay.
 	renewalDelayDivisor = 16
 	maxRenewalDelay     = 2 * time.Second
@@ -43,7 +47,7 @@ const (
 
 var errBypassed = status.Error(codes.Unavailable, "tailrace: this member cannot write to the store, but another member can")
 
-// renewal is one command, which answers the requests that arrived before it was proposed.
+// renewal is one command, which answers the requests that arrived before it was proposed, and later ones after a repeatBarrier.
 type renewal struct {
 	stream   *renewalStream
 	id       int64
@@ -63,10 +67,12 @@ type renewal struct {
 	sequence               uint64
 	hedgeCount, hedgeIndex int
 	nextHedgeAt            time.Time
-	// urgentCount is that of its stream at the arrival of a repeat.
-	urgentCount int
-	// requestCount is the number of its entries in keepAliveCall.pending. Only that call uses it.
-	requestCount int
+	// requestCount is the number of its entries in keepAliveCall.pending, and checkedBarrier
+	// the last one for which checkRepeat has succeeded. Only that call uses them.
+	requestCount   int
+	checkedBarrier *repeatBarrier
+	// hasRepeats is set from a request after the proposal until endRepeats. The timers count those as one more open renewal.
+	hasRepeats bool
 
 	// The remaining fields are set before isDone. grantedTTL is 0 if the lease is missing.
 	isDone     atomic.Bool
@@ -75,8 +81,8 @@ type renewal struct {
 	err        error
 }
 
-// renewalStream holds the renewals of one stream: for each lease at most one that is proposed
-// and one that waits, however often the client repeats its request. The queue's mutex guards it.
+// renewalStream holds the renewals of one stream: at most one for each lease,
+// however often the client repeats its request. The queue's mutex guards it.
 type renewalStream struct {
 	queue      *renewalQueue
 	hasResults chan struct{}
@@ -86,13 +92,12 @@ type renewalStream struct {
 	// origin is the span of the call, which the timers keep after the stream has ended.
 	origin *renewalpath.Span
 
-	// newest has the last renewal of each lease, until it is done.
+	// newest has the renewal of each lease, until it is done.
 	newest map[int64]*renewal
 	// minDeadline is at or before each of their deadlines.
 	minDeadline time.Time
-	// urgentCount counts the requests with at most maxUrgentDelay, without repeats. The last arrived at urgentAt.
-	urgentCount int
-	urgentAt    time.Time
+	// hedgedCount counts the renewals that a hedge has answered.
+	hedgedCount atomic.Int64
 	// ready holds the renewals that wait only for the window. The most urgent
 	// has waited since readyAt, and may do so for allowedDelay.
 	ready         []*renewal
@@ -147,8 +152,9 @@ type renewalQueue struct {
 	// hasNewResult and maxGroupSize belong to observeGroupSize.
 	hasNewResult bool
 	maxGroupSize int
-	// writeStall is the last argument of refillWindow.
+	// writeStall is the last argument of refillWindow, and laggedAt the last time at which that found minBacklogLag.
 	writeStall time.Duration
+	laggedAt   time.Time
 
 	// outageCheckCount counts the rounds of runStallMonitor in which this member could not renew leases.
 	outageCheckCount atomic.Int64
@@ -199,34 +205,37 @@ func limitAllowedDelay(remaining time.Duration) time.Duration {
 	return min(max(remaining, time.Second)/renewalDelayDivisor, maxRenewalDelay)
 }
 
-// requestRenewal returns a renewal of the lease that is proposed after the call began.
-func (s *renewalStream) requestRenewal(id int64, identity auth.Identity) *renewal {
+// requestRenewal returns the unfinished renewal of the lease, or a new one. blocksUrgentRequest is for a retry.
+func (s *renewalStream) requestRenewal(id int64, identity auth.Identity, blocksUrgentRequest bool) (_ *renewal, wasProposed bool) {
 	q := s.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	previous := s.newest[id]
-	if previous != nil && previous.proposedAt.IsZero() {
-		previous.identity = identity
-		return previous
-	}
-	if previous != nil {
-		// The lease has an open renewal, which resume leaves open for this one.
-		s.newest[id] = &renewal{stream: s, id: id, identity: identity, allowedDelay: previous.allowedDelay, requestedAt: previous.requestedAt, deadline: previous.deadline, urgentCount: s.urgentCount}
-		return s.newest[id]
+	if previous := s.newest[id]; previous != nil {
+		if previous.proposedAt.IsZero() {
+			previous.identity = identity
+		} else if !previous.hasRepeats {
+			previous.hasRepeats = true
+			q.server.backend.Leases().BeginRenewal(id)
+		}
+		return previous, !previous.proposedAt.IsZero()
 	}
 	urgency := q.server.backend.Leases().BeginRenewal(id)
 	now, timeout := time.Now(), computeResponseTimeout(urgency)
 	next := &renewal{stream: s, id: id, identity: identity, allowedDelay: limitAllowedDelay(timeout), requestedAt: now, deadline: now.Add(timeout), isFirst: urgency.RenewedFor == 0}
+	if blocksUrgentRequest {
+		next.allowedDelay = min(next.allowedDelay, maxUrgentDelay)
+	}
 	if s.newest == nil {
 		s.newest, s.minDeadline, q.busyStreams[s] = map[int64]*renewal{}, next.deadline, struct{}{}
 	}
-	if s.newest[id] = next; next.allowedDelay <= maxUrgentDelay {
-		s.urgentCount, s.urgentAt = s.urgentCount+1, now
-	}
+	s.newest[id] = next
 	s.lowerMinDeadline(next)
 	q.markReady(next, now)
+	if hasPriority := next.isFirst && urgency.Remaining > 0 || blocksUrgentRequest; hasPriority && q.proposedCount < priorityWindow {
+		q.proposeStream(s, now)
+	}
 	q.proposeReady()
-	return next
+	return next, false
 }
 
 func (s *renewalStream) lowerMinDeadline(r *renewal) {
@@ -251,7 +260,7 @@ func (q *renewalQueue) markReady(r *renewal, since time.Time) {
 // out and be sent again. That does not hold while peers answer the hedges, because a hedge needs a proposal.
 func (q *renewalQueue) computeWindow(s *renewalStream, now time.Time) int {
 	window := renewalWindow << min(now.Sub(s.readyAt)/s.allowedDelay, maxWindowDoublings)
-	if peers := q.server.peers; peers == nil || peers.GetApplyLag() < minBacklogLag {
+	if !q.isApplyLagging() && now.Sub(q.laggedAt) >= backlogLagPeriod {
 		return max(window, renewalWindow*int(min(max(q.latency, q.writeStall)/windowPeriod, 1<<maxWindowDoublings)))
 	}
 	if now.Sub(q.hedges.answeredAt) > hedgeLifetime {
@@ -260,42 +269,53 @@ func (q *renewalQueue) computeWindow(s *renewalStream, now time.Time) int {
 	return window
 }
 
+func (q *renewalQueue) isApplyLagging() bool {
+	return q.server.peers != nil && q.server.peers.GetApplyLag() >= minBacklogLag
+}
+
 // proposeReady fills the window. It takes whole streams, because each answers in order.
 // A stream does not wait for its own renewals, which maxPendingRenewals limits.
 func (q *renewalQueue) proposeReady() {
 	for len(q.waiting) > 0 {
 		s, now := q.waiting[0], time.Now()
-		if q.proposedCount-s.proposedCount >= q.computeWindow(s, now) {
+		if q.proposedCount-s.proposedCount >= q.computeWindow(s, now) || !q.proposeStream(s, now) {
 			return
 		}
-		heap.Pop(&q.waiting)
-		ready := s.ready
-		s.ready = nil
-		for readyIndex, r := range ready {
-			pending, index, err := q.server.backend.StartProposal(r.newCommand())
-			if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
-				s.ready = ready[readyIndex:]
-				heap.Push(&q.waiting, s)
-				return
-			}
-			if err != nil {
-				s.fail(err)
-				break
-			}
-			r.proposedAt, r.index = now, index
-			q.proposedCount++
-			s.proposedCount++
-			q.hedges.addProposed(r)
-			asyncCall{server: q.server}.resumeAfter(pending, r)
-		}
 	}
+}
+
+// proposeStream proposes the ready renewals of s, and reports whether the log's intake had room for them.
+func (q *renewalQueue) proposeStream(s *renewalStream, now time.Time) (hadRoom bool) {
+	heap.Remove(&q.waiting, s.heapIndex)
+	ready := s.ready
+	s.ready = nil
+	for readyIndex, r := range ready {
+		pending, index, err := q.server.backend.StartProposal(r.newCommand())
+		if errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			s.ready = ready[readyIndex:]
+			heap.Push(&q.waiting, s)
+			return false
+		}
+		if err != nil {
+			s.fail(err)
+			break
+		}
+		r.proposedAt, r.index = now, index
+		q.proposedCount++
+		s.proposedCount++
+		q.hedges.addProposed(r)
+		asyncCall{server: q.server}.resumeAfter(pending, r)
+	}
+	return true
 }
 
 // refillWindow proposes the renewals for which the window has grown, and those that the log's intake has refused.
 func (q *renewalQueue) refillWindow(writeStall time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.writeStall = writeStall
+	if q.writeStall = writeStall; q.isApplyLagging() {
+		q.laggedAt = time.Now()
+	}
 	q.proposeReady()
 }
 
@@ -327,7 +347,7 @@ func (r *renewal) resume(results []state.Result, err error) {
 		return
 	}
 	// A client that has closed its stream during a stall may be trying another member.
-	isConfirmed := !s.isClosed && s.newest[r.id] == r || s.isClosed && time.Since(r.requestedAt) < minPartitionedStall
+	isConfirmed := !s.isClosed || time.Since(r.requestedAt) < minPartitionedStall
 	response, err := getResponse[*pb.LeaseKeepAliveResponse](results[r.index])
 	q.finishRenewal(r, response, err, isConfirmed)
 }
@@ -341,7 +361,7 @@ func (q *renewalQueue) removeProposed(r *renewal) {
 // finishRenewal takes the result of apply for r.
 func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResponse, err error, isConfirmed bool) {
 	s := r.stream
-	if s.newest[r.id] == r {
+	if !s.isClosed {
 		q.server.backend.Leases().EndRenewal(r.id)
 	}
 	if isConfirmed {
@@ -352,22 +372,7 @@ func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResp
 	if q.hasNewResult = true; r.isFirst {
 		q.grants.observeFirstRenewal(r.id, time.Since(r.requestedAt), q.latency)
 	}
-	switch next := s.newest[r.id]; {
-	case s.isClosed:
-	case next != r && r.getTTL() > 0:
-		// Its client now gets a TTL from r, so it goes after the streams that still wait for one.
-		now, ttl := time.Now(), time.Duration(r.getTTL())*time.Second
-		next.allowedDelay, next.deadline = limitAllowedDelay(ttl), now.Add(ttl)
-		s.lowerMinDeadline(next)
-		if next.urgentCount != s.urgentCount { // Responses are in order, so an urgent request waits for this one.
-			next.allowedDelay, now = min(next.allowedDelay, maxUrgentDelay), s.urgentAt
-		}
-		q.markReady(next, now)
-	case next != r:
-		q.markReady(next, r.proposedAt)
-	case len(s.newest) > 1:
-		delete(s.newest, r.id)
-	default:
+	if delete(s.newest, r.id); len(s.newest) == 0 {
 		s.newest = nil
 		delete(q.busyStreams, s)
 	}

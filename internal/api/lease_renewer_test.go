@@ -69,7 +69,7 @@ func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
 		}, false},
 		"the client leaves during a stall": {func(t *testing.T, f *peerFixture, _ pb.Lease_LeaseKeepAliveClient) {
 			openGate, stream := f.backend.closeGate(t), f.server.renewals.openStream(func(error) {})
-			stalled := stream.requestRenewal(shortLeaseID, auth.Identity{})
+			stalled, _ := stream.requestRenewal(shortLeaseID, auth.Identity{}, false)
 			stream.close()
 			time.Sleep(minPartitionedStall)
 			openGate()
@@ -78,8 +78,8 @@ func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
 		"a repeat is unanswered": {func(t *testing.T, f *peerFixture, _ pb.Lease_LeaseKeepAliveClient) {
 			openGate, queue := f.backend.closeGate(t), f.server.renewals
 			stream := queue.openStream(func(error) {})
-			first := stream.requestRenewal(shortLeaseID, auth.Identity{})
-			stream.requestRenewal(shortLeaseID, auth.Identity{})
+			first, _ := stream.requestRenewal(shortLeaseID, auth.Identity{}, false)
+			stream.requestRenewal(shortLeaseID, auth.Identity{}, false)
 			queue.mutex.Lock()
 			queue.proposedCount += 2 * renewalWindow << maxWindowDoublings // The repeat waits for the window.
 			queue.mutex.Unlock()
@@ -94,11 +94,11 @@ func TestMemberExpiresALeaseAtItsTTLUnlessItHasSentTheClientAway(t *testing.T) {
 		}, false},
 		"a renewal waits on a second stream": {func(t *testing.T, f *peerFixture, _ pb.Lease_LeaseKeepAliveClient) {
 			openGate, queue := f.backend.closeGate(t), f.server.renewals
-			first := queue.openStream(func(error) {}).requestRenewal(shortLeaseID, auth.Identity{})
+			first, _ := queue.openStream(func(error) {}).requestRenewal(shortLeaseID, auth.Identity{}, false)
 			queue.mutex.Lock()
 			queue.proposedCount += 2 * renewalWindow << maxWindowDoublings // The second stream waits for the window.
 			queue.mutex.Unlock()
-			queue.openStream(func(error) {}).requestRenewal(shortLeaseID, auth.Identity{})
+			queue.openStream(func(error) {}).requestRenewal(shortLeaseID, auth.Identity{}, false)
 			openGate()
 			waitUntil(t, first.isDone.Load)
 		}, false},

@@ -86,7 +86,7 @@ func (b *localBackend) getLogStatus() lease.LogStatus {
 	return lease.LogStatus{Vacancy: lease.Vacancy{Position: 1, At: scheduler.System{}.Now()}}
 }
 
-func TestRepeatedKeepAlivesShareOneLaterCommand(t *testing.T) {
+func TestRepeatedKeepAlivesShareOneCommand(t *testing.T) {
 	const leaseCount, repeatCount = 10, 100
 	f := startFixture(t)
 	for id := range int64(leaseCount) {
@@ -100,7 +100,7 @@ func TestRepeatedKeepAlivesShareOneLaterCommand(t *testing.T) {
 	}
 	// Once the last request is proposed, the handler has read all others.
 	require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: leaseCount + 1}))
-	f.backend.waitUntilBlocked(t, leaseCount+1)
+	f.waitUntilProposed(t, leaseCount+1)
 	openGate()
 	for index := range int64(leaseCount * repeatCount) {
 		response := testassert.RequireOK(stream.Recv())(t)
@@ -108,8 +108,7 @@ func TestRepeatedKeepAlivesShareOneLaterCommand(t *testing.T) {
 		require.Positive(t, response.TTL)
 	}
 	require.Zero(t, testassert.RequireOK(stream.Recv())(t).TTL)
-	// The first command of a lease was proposed before its repeats arrived, so it must not answer them.
-	require.EqualValues(t, 2*leaseCount+1, f.backend.machine.Position()-position)
+	require.EqualValues(t, leaseCount+1, f.backend.machine.Position()-position)
 }
 
 func TestAllowedDelayFollowsTheClientsDeadline(t *testing.T) {
@@ -131,7 +130,7 @@ func TestUrgentRenewalOvertakesABurst(t *testing.T) {
 	openGate := f.backend.closeGate(t)
 	openStream := func() *renewalStream { return queue.openStream(func(error) {}) }
 	for id := range int64(renewalWindow) {
-		openStream().requestRenewal(id, auth.Identity{})
+		openStream().requestRenewal(id, auth.Identity{}, false)
 	}
 	// The renewal of a long lease, for which the window does not grow during the test.
 	last := &renewal{stream: openStream(), allowedDelay: time.Hour}
@@ -142,7 +141,7 @@ func TestUrgentRenewalOvertakesABurst(t *testing.T) {
 	isWaiting := last.proposedAt.IsZero()
 	queue.mutex.Unlock()
 	require.True(t, isWaiting)
-	first := openStream().requestRenewal(-1, auth.Identity{})
+	first, _ := openStream().requestRenewal(-1, auth.Identity{}, false)
 	openGate()
 	waitUntil(t, func() bool { return first.isDone.Load() && last.isDone.Load() })
 	require.False(t, last.proposedAt.Before(first.proposedAt))

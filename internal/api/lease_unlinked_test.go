@@ -41,13 +41,13 @@ func TestStallWithoutPeersEndsOnlyStreamsThatNeedAndSurviveAFailover(t *testing.
 				if ttl > 0 {
 					testassert.RequireOK(f.backend.applyCommands(newGrantCommand(id, ttl)))(t)
 				}
-				first := stream.requestRenewal(id, test.identity)
+				first, _ := stream.requestRenewal(id, test.identity, false)
 				queue.mutex.Lock()
 				if first.requestedAt = first.requestedAt.Add(-minPartitionedStall); test.isRequestNew {
 					first.requestedAt = time.Now().Add(testTimeout)
 				}
 				queue.mutex.Unlock()
-				stream.requestRenewal(id, test.identity)
+				stream.requestRenewal(id, test.identity, false)
 			}
 			f.writeStall.Store(int64(minPartitionedStall))
 			f.isPutFailing.Store(!test.arePutsAnswered)

@@ -1,6 +1,6 @@
 # 3.21 A burst of renewals outruns the CPU
 
-Status: fixed for members on two cores of their own; open where the members or the clients get far less
+Status: fixed for the queues of a member. A client or a member that itself gets no processor for seconds still closes channels
 
 ## How it showed
 
@@ -13,9 +13,10 @@ Grants were unlimited until 2,048 renewals took 0.5 s, and again directly afterw
 
 ## Fix
 
-A window of grants follows the delay of first renewals. [Bursts of renewals](../renewal-bursts.md#a-window-of-grants) has both designs and their measurements.
+A window of grants follows the delay of first renewals. A repeat shares the command in flight, first renewals precede the others, and grants almost stop once the standing renewals have a backlog.
+Bursts of renewals has the measurements of the [window](../renewal-bursts.md#a-window-of-grants) and of [the rest](../renewal-bursts.md#standing-renewals-that-fill-the-processors).
 
-## What is left
+## Attempts with the window alone
 
 With all three members on one core of a starved machine, runs still closed up to 595 channels. No limit in the member bounds the time that a client or the store waits for a processor. A `DialTimeout` above 4 s lengthens the client's wait.
 
@@ -26,13 +27,14 @@ and a member went from 5,000 requests and proposals in one logged interval to 40
 | Option | Result |
 |---|---|
 | Two slots instead of 64 while a backlog's commits take over 1.25 s | Closed channels, one run each, before and with it: 278 and 302 (members on one core, the rest on another); 869 and 199 (all on one core); 0 and 5,187 (the rest on three cores). The lost leases were granted before the delay rose. Not kept. |
-| Answer a repeat from the earlier command, after a barrier | Not built. A lease must last its TTL from the sending of the last successful renewal. |
+| Answer a repeat from the earlier command, after a barrier | Built later. A lease must last its TTL from the sending of the last successful renewal, which the failover period of the other members provides. |
 | Let a first renewal overtake the responses for other leases | Not built. The proxy and the Go client of 0.4 match responses by their order. |
 | Propose a waiting repeat as soon as a first renewal follows it | Not built. In a burst of grants no repeat would share a command, which raises the load that causes the delay. |
 
 ## Test
 
-`TestSlowFirstRenewalLimitsTheGrants` and `TestGrantWindowFollowsTheFirstRenewals` in `internal/api`. `TestFirstRenewalBehindARepeatWaitsForOneCommit` is expected to fail. `BenchmarkGrantBurst` in `tests/leases` shows the losses, which depend on the speed of the machine.
+In `internal/api`: `TestFirstRenewalBehindARepeatWaitsForOneCommit`, `TestRepeatSeesTheWritesThatWereAcknowledgedBeforeIt`, `TestFirstRenewalsAndRetriesBeforeThemPassAFullWindow`,
+`TestBacklogIsHedgedOnlyFromALongLag`, `TestSlowFirstRenewalLimitsTheGrants` and `TestGrantWindowFollowsTheFirstRenewals`. `BenchmarkGrantBurst` in `tests/leases` shows the losses, which depend on the speed of the machine.
 
 ## Large puts on the same connection
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -13,12 +14,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
@@ -38,6 +39,7 @@ var (
 	benchmarkClientCount = flag.Int("clients", 400, "number of stock clients that share the leases")
 	benchmarkMemberCount = flag.Int("members", 3, "number of members in the benchmarks")
 	benchmarkMemberCPUs  = flag.String("member-cpus", "", "CPU list of taskset that the members of the benchmarks share")
+	benchmarkGrantTTL    = flag.Duration("grant-ttl", benchmarkTTL, "TTL in BenchmarkGrantBurst; with a shorter one, the renewals fill the processors sooner")
 	benchmarkExecutable  = flag.String("executable", "", "tailrace binary for -member-cpus, instead of this build")
 )
 
@@ -147,36 +149,39 @@ func BenchmarkOutage(b *testing.B) {
 func BenchmarkGrantBurst(b *testing.B) {
 	for b.Loop() {
 		clients, start := newClients(startBenchmarkCluster(b), *benchmarkClientCount), time.Now()
+		ctx, cancel := context.WithTimeout(b.Context(), benchmarkTTL)
 		delays := make([]time.Duration, *benchmarkLeaseCount)
-		var closedCount atomic.Int64
+		held := make(keepAlives, len(delays))
 		var firstResponses sync.WaitGroup
 		runConcurrently(b, len(delays), 4000, func(index int) error {
-			if time.Since(start) > benchmarkTTL {
+			if ctx.Err() != nil {
 				return nil
 			}
 			client := clients[index%len(clients)]
-			id, err := grantWithKey(b.Context(), client, benchmarkTTL)
+			id, err := grantWithKey(ctx, client, *benchmarkGrantTTL)
+			if ctx.Err() != nil || errors.Is(err, rpctypes.ErrTimeout) {
+				return nil
+			}
 			if err != nil {
 				return err
 			}
 			sentAt := time.Now()
 			responses, err := client.KeepAlive(context.Background(), id)
 			firstResponses.Go(func() {
-				if <-responses == nil {
-					closedCount.Add(1)
-				}
-				delays[index] = time.Since(sentAt)
+				<-responses
+				held[index], delays[index] = responses, time.Since(sentAt)
 			})
 			return err
 		})
 		b.ReportMetric(time.Since(start).Seconds(), "grants-s")
+		cancel()
 		firstResponses.Wait()
 		delays = slices.DeleteFunc(delays, func(delay time.Duration) bool { return delay == 0 })
 		slices.Sort(delays)
 		b.ReportMetric(float64(len(delays)), "granted")
 		b.ReportMetric(delays[len(delays)*99/100].Seconds(), "first-response-p99-s")
 		b.ReportMetric(delays[len(delays)-1].Seconds(), "first-response-max-s")
-		b.ReportMetric(float64(closedCount.Load()), "given-up")
+		b.ReportMetric(float64(held.countClosed()), "given-up")
 	}
 }
 

@@ -108,6 +108,20 @@ func (e *Expirer) ConfirmRenewal(id int64, stream *renewalpath.Span) {
 	}
 }
 
+// ExtendRenewal restarts the TTL of a lease without a command, and reports whether every member now keeps the lease for ttl seconds.
+// It follows a barrier and a renewal that was proposed at most age ago. If this member is still the renewer, the others wait a failover period, which covers age.
+func (e *Expirer) ExtendRenewal(id, ttl int64, age time.Duration) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	t := e.timers.timers[id]
+	if t == nil || !t.IsOwnRenewal || t.TTL != ttl || t.queueIndex == notQueued || age > e.timers.failover.periods.Failover {
+		return false
+	}
+	e.advance(e.config.Scheduler.Now())
+	e.timers.moveTimer(t, t.class, max(t.end, e.timers.serving.now+t.getTTL()))
+	return true
+}
+
 // ObserveSaturatedLink records that the link to the clients loses and delays renewals and reconnections, so a silent
 // client may be alive. It acts as a refusal and as a lag, because the records that show lags cross that link too.
 func (e *Expirer) ObserveSaturatedLink() {

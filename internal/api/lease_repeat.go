@@ -1,0 +1,74 @@
+package api
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
+)
+
+// repeatBarrier lets a renewal answer the repeats that arrived after its proposal. clientv3 repeats every 500 ms, so
+// commands for them would multiply the load of every member just when commits are slow (journal/renewal-bursts.md).
+// The barrier shows whether a write that was acknowledged before those repeats has ended the lease or the permission.
+type repeatBarrier struct {
+	stream   *renewalStream
+	identity auth.Identity
+	// hedgedCount is that of the stream before the repeats.
+	hedgedCount int64
+	// err is set before isDone.
+	isDone atomic.Bool
+	err    error
+}
+
+func (s *renewalStream) startRepeatBarrier(identity auth.Identity, hedgedCount int64) *repeatBarrier {
+	barrier := &repeatBarrier{stream: s, identity: identity, hedgedCount: hedgedCount}
+	if pending, err := s.queue.server.backend.StartBarrier(); err != nil {
+		barrier.resume(nil, err)
+	} else {
+		asyncCall{server: s.queue.server}.resumeAfter(pending, barrier)
+	}
+	return barrier
+}
+
+// resume implements continuation.
+func (b *repeatBarrier) resume(_ []state.Result, err error) {
+	b.err = err
+	b.isDone.Store(true)
+	wakeup.Notify(b.stream.hasResults)
+}
+
+// checkRepeat clears request.barrier once the renewal answers the request, and reports whether only a later command can.
+func (c *keepAliveCall) checkRepeat(request *keepAliveRequest) (needsCommand bool) {
+	r, barrier := request.renewal, request.barrier
+	switch {
+	case barrier == nil || !r.isDone.Load():
+		return false
+	case r.err != nil:
+		request.barrier = nil // The denial ends the stream.
+		return false
+	case r.grantedTTL == 0:
+		return true
+	case !barrier.isDone.Load():
+		// A barrier has no hedge, so on a lagging member it would delay the responses behind it.
+		return c.stream.hedgedCount.Load() != barrier.hedgedCount
+	case barrier == r.checkedBarrier:
+	case barrier.err != nil, !c.state.CanRenewLease(barrier.identity, r.id), !c.backend.Leases().ExtendRenewal(r.id, r.grantedTTL, time.Since(r.proposedAt)):
+		return true
+	}
+	r.response.Header.Revision, r.checkedBarrier, request.barrier = max(r.response.Header.Revision, c.state.Revision()), barrier, nil
+	return false
+}
+
+// endRepeats closes the renewal that the timers count for the repeats of r, if it has any.
+func (c *keepAliveCall) endRepeats(r *renewal, isAnswered bool) {
+	if !r.hasRepeats {
+		return
+	}
+	r.hasRepeats = false
+	c.backend.Leases().EndRenewal(r.id)
+	if isAnswered && r.checkedBarrier != nil && r.checkedBarrier.hedgedCount == c.stream.hedgedCount.Load() {
+		c.backend.Leases().ConfirmRenewal(r.id, c.stream.origin)
+	}
+}
