@@ -66,7 +66,7 @@ A member that did not see a renewal took its age from the store's date, so a ste
 Without the date, the fallback had a hole. A new member's first tick omits the time before its start, so each start could take up to a minute from the lease clock.
 With a start every 40 s, a member promised 28 s too much. A member that answers a query now ticks first, and a new member leaves its first tick to a member of 0.3.
 It first did so for a minute. An independent tester (a model) crashed that member too, and got a TTL that was 25 s too high, so it now waits only for one regular interval.
-The bound still assumes that no member crashes repeatedly while the renewer counts time and no answer arrives.
+If a member crashes repeatedly while the renewer counts time and no answer arrives, [the date covers the lost time](bugs/11.10-ttl-too-high-without-age-answers.md).
 
 ## What stays
 

@@ -14,6 +14,9 @@ const (
 	// barrier. While the log is idle that is unnecessary: it reads the tail once a second.
 	maxVacancyAge = time.Second
 
+	// dateResolution is that of the store's Date header.
+	dateResolution = time.Second
+
 	unknownTime = time.Duration(math.MinInt64 / 2)
 )
 
@@ -70,7 +73,7 @@ func (e *Expirer) GetRemainingTime(id int64) time.Duration {
 	}
 	age := now - startedAfter
 	if startedAfter == unknownTime {
-		age = e.timers.boundAgeByClock(t)
+		age = max(e.timers.boundAgeByClock(t), e.computeAgeByDate(t))
 	}
 	// As in etcd, the result is below the granted TTL.
 	return max(t.getTTL()-max(age-responseMargin, 1), 0)
@@ -94,6 +97,16 @@ func (s *timerSet) boundAgeByClock(t *timer) time.Duration {
 	clockAge := time.Duration(max(s.clock.Millis-start, 0)) * time.Millisecond
 	tickCount := min(clockAge/minTickInterval, time.Duration(min(s.clock.TickCount, s.position-t.RenewedPosition)))
 	return clockAge + tickCount*tickDelay + 2*tickSpacing
+}
+
+// computeAgeByDate covers the time that another member has counted, and that the first ticks of new members have left out
+// of the lease clock. It can only lower a result, so a wrong date promises nothing more. The caller holds the mutex.
+func (e *Expirer) computeAgeByDate(t *timer) time.Duration {
+	date := max(t.RenewedDate, e.timers.activation.Date)
+	if date == 0 || e.timers.activation.IsPending || e.config.CountLiveMembers() <= 1 {
+		return 0
+	}
+	return time.Duration(e.config.GetLogStatus().StoreTime-date)*time.Millisecond + dateResolution
 }
 
 // GetTimer returns how much of a lease's TTL this member has counted, and how much

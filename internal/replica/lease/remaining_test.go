@@ -90,20 +90,28 @@ func TestAnswerFromBeforeTheQueryIsIgnored(t *testing.T) {
 }
 
 // The renewer ignores the queries, as if each answer came too late, but no record says so.
-func TestLeaseClockBoundsTheRemainingTimeWithoutAnswers(t *testing.T) {
+func runCrashLoopWithoutAnswers(t *testing.T, target assert.TestingT, dateStep time.Duration) {
 	const ttl = 1000 * time.Second
-	expected := knownbug.ExpectFailure(t, "11.10")
 	runCluster(t, 2, func(c *cluster) {
 		c.renewerRank, c.members[1].ignoresAgeQueries = 1, true
 		c.grantLeases(1, int64(ttl.Seconds()))
+		c.dateOffset = dateStep
 		for c.sim.Now() < ttl-time.Minute {
 			c.members[0].process.Kill()
 			c.sleep(40 * time.Second)
 			c.replaceMember(0)
 			c.sleep(ageAnswerTimeout)
-			assert.LessOrEqual(expected, c.members[0].GetRemainingTime(1), ttl-c.sim.Now()+expiryMargin)
+			assert.LessOrEqual(target, c.members[0].GetRemainingTime(1), ttl-c.sim.Now()+expiryMargin)
 		}
 	})
+}
+
+func TestLeaseClockBoundsTheRemainingTimeWithoutAnswers(t *testing.T) {
+	runCrashLoopWithoutAnswers(t, t, 0)
+}
+
+func TestRemainingTimeIsALowerBoundWithoutAnswersAfterADateStep(t *testing.T) {
+	runCrashLoopWithoutAnswers(t, knownbug.ExpectFailure(t, "11.10"), -time.Hour)
 }
 
 func TestAdjustTTL(t *testing.T) {
