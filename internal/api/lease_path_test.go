@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -173,6 +175,49 @@ func TestFaultsOfClientsDelayNoOtherExpiry(t *testing.T) {
 	// The silent connection would count from 0.5 s on. A delay that the test's machine causes ends by itself.
 	time.Sleep(time.Second)
 	waitUntil(t, func() bool { return f.isPathClear(requestedAt) })
+}
+
+func TestMalformedRequestsDelayNoOtherExpiry(t *testing.T) {
+	t.Parallel()
+	const login = "POST /v3/auth/authenticate HTTP/1.1\r\nHost: a\r\n"
+	sendText := func(text string) func(*testing.T, *fixture) {
+		return func(t *testing.T, f *fixture) {
+			conn := testassert.RequireOK(tls.Dial("tcp", strings.TrimPrefix(f.url, "https://"), f.tlsConfig))(t)
+			t.Cleanup(func() { conn.Close() })
+			testassert.RequireOK(io.WriteString(conn, text))(t)
+			// For a missing body, this is "100 Continue".
+			testassert.RequireOK(conn.Read(make([]byte, 1)))(t)
+		}
+	}
+	sendCall := func(encoding, body string) func(*testing.T, *fixture) {
+		return func(t *testing.T, f *fixture) {
+			transport := &http.Transport{TLSClientConfig: f.tlsConfig.Clone(), ForceAttemptHTTP2: true}
+			defer transport.CloseIdleConnections()
+			request := testassert.RequireOK(http.NewRequest(http.MethodPost, f.url+pb.Auth_Authenticate_FullMethodName, strings.NewReader(body)))(t)
+			request.Header = http.Header{"Content-Type": {"application/grpc"}, "Grpc-Encoding": {encoding}}
+			response := testassert.RequireOK(transport.RoundTrip(request))(t)
+			require.NoError(t, response.Body.Close())
+			require.NotEmpty(t, response.Header.Get("Grpc-Message"))
+		}
+	}
+	for name, send := range map[string]func(*testing.T, *fixture){
+		"an unknown compression":      sendCall("deflate", ""),
+		"a truncated message":         sendCall("identity", "\x00\x00"),
+		"a failed WebSocket upgrade":  sendText("GET /v3/lease/keepalive HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n"),
+		"an invalid timeout":          sendText(login + "Grpc-Timeout: soon\r\n\r\n"),
+		"a login that lacks its body": sendText(login + "Expect: 100-continue\r\nContent-Length: 40\r\n\r\n"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, requestedAt := startSecureFixture(t)
+			send(t, f)
+			time.Sleep(100 * time.Millisecond) // A result of the Monitor may be 10 ms old.
+			if strings.HasSuffix(name, "body") {
+				require.Zero(t, f.listener.renewalPath.GetLoginWait(requestedAt))
+			}
+			waitUntil(t, func() bool { return f.isPathClear(requestedAt) })
+		})
+	}
 }
 
 func TestDelayedStreamConcernsTheLeasesThatAPeerHasGranted(t *testing.T) {

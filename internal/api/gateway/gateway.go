@@ -32,6 +32,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/schema"
 	"github.com/nilvane/tailrace/internal/base/budget"
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 const (
@@ -141,6 +142,9 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, t
 		ctx, err = g.newCallContext(ctx, request)
 	}
 	if err != nil {
+		if request.Context().Err() == nil {
+			renewalpath.GetSpan(request.Context()).SetOutcome(renewalpath.Rejected)
+		}
 		WriteError(writer, err)
 		return
 	}
@@ -168,7 +172,10 @@ func (g *Gateway) serveCall(writer http.ResponseWriter, request *http.Request, t
 func (g *Gateway) readBody(ctx context.Context, transfer *transfer, message any) error {
 	controller := transfer.controller
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	span := renewalpath.GetSpan(ctx)
+	span.Release(1) // The body waits only for the client.
 	text, err := io.ReadAll(http.MaxBytesReader(transfer.writer, io.NopCloser(transfer), g.maxMessageBytes))
+	span.Hold()
 	transfer.endMessage()
 	if errors.Is(err, errNoMemory) {
 		return errNoMemory

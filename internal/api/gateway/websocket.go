@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 const (
@@ -32,6 +34,7 @@ func (g *Gateway) serveWebSocket(writer http.ResponseWriter, request *http.Reque
 	}
 	conn, err := upgrader.Upgrade(writer, request, nil)
 	if err != nil {
+		renewalpath.GetSpan(request.Context()).SetOutcome(renewalpath.Rejected)
 		return // Upgrade has answered.
 	}
 	ctx, cancel := context.WithCancel(request.Context())

@@ -351,6 +351,7 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 	c.client.SetCallCount(c.callCount)
 	if httpMethod == nil {
 		if refusal := headers.encodeRefusal(method != nil); refusal != nil {
+			span.SetOutcome(renewalpath.Rejected)
 			c.endStream(call, refusal)
 			return nil, nil
 		}
@@ -433,7 +434,9 @@ func (c *connection) receiveUnary(call *Call, data []byte) (ready *Call) {
 	if err == nil && (len(data) > length || len(data) < length && call.isInputEnded) {
 		err = status.Error(codes.Internal, "grpc: a unary call needs exactly one request message")
 	}
-	if err == nil && call.isInputEnded && !c.chargeRequest(call, length) {
+	if err != nil {
+		call.span.SetOutcome(renewalpath.Rejected)
+	} else if call.isInputEnded && !c.chargeRequest(call, length) {
 		err = c.getRequestRefusal(call)
 	}
 	switch {
