@@ -195,7 +195,8 @@ func TestMalformedRequestsDelayNoOtherExpiry(t *testing.T) {
 			defer transport.CloseIdleConnections()
 			request := testassert.RequireOK(http.NewRequest(http.MethodPost, f.url+pb.Auth_Authenticate_FullMethodName, strings.NewReader(body)))(t)
 			request.Header = http.Header{"Content-Type": {"application/grpc"}, "Grpc-Encoding": {encoding}}
-			response := testassert.RequireOK(transport.RoundTrip(request))(t)
+			response, err := transport.RoundTrip(request)
+			require.NoError(t, err)
 			require.NoError(t, response.Body.Close())
 			require.NotEmpty(t, response.Header.Get("Grpc-Message"))
 		}

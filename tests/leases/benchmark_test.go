@@ -154,12 +154,12 @@ func BenchmarkGrantBurst(b *testing.B) {
 		held := make(keepAlives, len(delays))
 		var firstResponses sync.WaitGroup
 		runConcurrently(b, len(delays), 4000, func(index int) error {
-			if ctx.Err() != nil {
+			if time.Since(start) > benchmarkTTL {
 				return nil
 			}
 			client := clients[index%len(clients)]
 			id, err := grantWithKey(ctx, client, *benchmarkGrantTTL)
-			if ctx.Err() != nil || errors.Is(err, rpctypes.ErrTimeout) {
+			if time.Since(start) > benchmarkTTL || errors.Is(err, rpctypes.ErrTimeout) {
 				return nil
 			}
 			if err != nil {
