@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/nilvane/tailrace/internal/state/command"
 )
 
 func TestOnlyTheRenewerExtendsALeaseAndOnlyWithinTheFailoverPeriod(t *testing.T) {
 	const ttl, age = 5, 3 * time.Second
-	runClusterWithSettings(t, command.DefaultSettings(), 2, func(c *cluster) {
+	runCluster(t, 2, func(c *cluster) {
 		c.sleep(DefaultReconnectPeriod)
 		c.grantLeases(1, ttl)
 		c.sleep(age)
