@@ -105,7 +105,9 @@ func (p *protocol) computeFetchTime(s *slot) time.Duration {
 	hedgeDelay := p.health.getLatency.getHedgeDelay() + estimateTransferTime(max(s.claimedBytes, p.tailReader.meanEntryBytes))
 	hedgeDelay += 3 * p.flow.downloads.GetTransferTime(p.now)
 	// Lost downloads look like a queue, so the margin must not postpone their repetition. Surplus ones are cancelled instead.
-	if !s.isOccupied || s.position > p.committed+1 {
+	// A GET that has failed occupies no link. If it waited as a hedge does, a replay would repeat such GETs one at a time.
+	isBackground := s.position > p.committed+1 && (s.fetches.inFlightCount > 0 || s.isConfirming)
+	if !s.isOccupied || isBackground {
 		hedgeDelay += p.flow.getMargin()
 	}
 	switch {
@@ -116,10 +118,10 @@ func (p *protocol) computeFetchTime(s *slot) time.Duration {
 		return s.fetchAt
 	case s.isOccupied:
 		// Parallel downloads share the link, so only the one that blocks the prefix is hedged early.
-		if s.position > p.committed+1 {
+		if isBackground {
 			hedgeDelay *= 4
 		}
-		return s.fetches.lastSentAt + pacing.ComputeBackoff(hedgeDelay, s.fetches.count)
+		return s.fetches.lastSentAt + pacing.ComputeBackoff(hedgeDelay, s.fetches.count-s.answeredPollCount)
 	case s.isOpen:
 		// The winner's announcement is overdue.
 		overdueAt := s.openedAt + p.getResolveDelay(s) + pacing.MaxGatherDelay
@@ -244,7 +246,9 @@ func (p *protocol) handleFetchResult(result fetchResult) {
 		return
 	}
 	if !result.isUncounted {
-		s.fetches.inFlightCount--
+		if s.fetches.inFlightCount--; isVacant && !result.IsExpected || result.err == nil && result.isPrefixOnly {
+			s.answeredPollCount++
+		}
 	}
 	p.tailReader.replay.observeRate(result, s.position == p.committed+1)
 	if !s.isOpen {

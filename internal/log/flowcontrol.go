@@ -264,11 +264,12 @@ func (p *protocol) measureUploadDelay() time.Duration {
 	if byteCount, startedAt := p.measureUploads(); byteCount >= flow.BulkBytes {
 		dueAt = startedAt + 2*p.health.putLatency.getHedgeDelay()
 	}
-	if p.hasForeignClaimants() {
+	if p.hasForeignClaimants() && p.checker.CanClaim(p.frontier+1) {
 		// They fill the position of a slow upload before it is overdue, so the batch is uploaded again and again.
+		// The link is not the reason while this member may not claim, or loses races although its uploads are fast.
 		for _, batch := range p.pool.ownBatches {
 			if len(batch.Payload) >= flow.BulkBytes && batch.claimCount >= maxSpeculativeClaims/2 && batch.isPending(p.now) {
-				dueAt = min(dueAt, max(batch.createdAt, p.health.resumedAt)+flow.MaxDelay+p.health.putLatency.p5)
+				dueAt = min(dueAt, max(batch.createdAt, p.health.resumedAt, p.flow.store.GetFastUploadTime())+flow.MaxDelay+p.health.putLatency.p5)
 			}
 		}
 	}

@@ -83,7 +83,9 @@ type slot struct {
 	passedAt time.Duration
 
 	claims, fetches attempts
-	downloads       downloads
+	// answeredPollCount of the fetches have only shown whether the position is occupied, and so are no failed downloads.
+	answeredPollCount int
+	downloads         downloads
 	// Early reads are due at earlyReadAt, if needsEarlyReads.
 	needsEarlyReads bool
 	earlyReadAt     time.Duration

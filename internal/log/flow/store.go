@@ -22,6 +22,8 @@ type StoreLink struct {
 	latencies   [3]time.Duration
 	sampleCount int
 	sampledAt   time.Duration
+	// fastUploadAt is when a large PUT was last answered without a queue delay.
+	fastUploadAt time.Duration
 	// probedAt is when the newest answered GET with little or no body was sent.
 	probedAt time.Duration
 	// Uploads applies to a member's simultaneous claims of one position.
@@ -52,8 +54,14 @@ func (s *StoreLink) ObserveUpload(byteCount int, latency, now time.Duration) {
 	if byteCount >= BulkBytes {
 		s.latencies[s.sampleCount%len(s.latencies)], s.sampledAt = latency, now
 		s.sampleCount++
+		if latency <= spreadFactor*s.base {
+			s.fastUploadAt = now
+		}
 	}
 }
+
+// GetFastUploadTime returns when a large PUT last showed that the link has no queue.
+func (s *StoreLink) GetFastUploadTime() time.Duration { return s.fastUploadAt }
 
 // GetQueueDelay returns how long uploads wait for the link. getLatency is the mean of GETs with little or no body.
 func (s *StoreLink) GetQueueDelay(getLatency, now time.Duration) time.Duration {
