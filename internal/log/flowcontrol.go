@@ -337,10 +337,11 @@ func (p *protocol) computeMaxClaimBytes() int {
 	return max(min(p.flow.window.GetSize()*p.tree.countGroupMembers(), targetEntryBytes)>>claimCount, flow.BulkBytes)
 }
 
-// isPrefixStalled reports whether bulk data waits for an overdue position. Further positions could
-// not commit before that one, and their claims would carry the same batches again.
+// isPrefixStalled reports whether further positions would only add to the delay of an overdue one, before which they cannot commit. Their claims
+// would carry its bulk data again. If no member reaches the store, they would stay vacant, and later need the retry budget.
 func (p *protocol) isPrefixStalled() bool {
-	return p.pool.undecidedBytes >= flow.BulkBytes && p.isPrefixOverdue(p.flow.getMargin())
+	isUnreachable := !p.writes.canReachStore() && !p.group.hasClaimingPeer()
+	return (p.pool.undecidedBytes >= flow.BulkBytes || isUnreachable) && p.isPrefixOverdue(p.flow.getMargin())
 }
 
 // isPrefixOverdue reports whether the position that blocks the log has been open for longer than hedges and margin explain.

@@ -54,15 +54,9 @@ func (t *tree) getQueueDelay() time.Duration {
 // listCore returns the members of the group that can be parents, this one first.
 func (t *tree) listCore() []topology.Member {
 	var core []topology.Member
-	claimantCount := 0
-	for _, member := range t.group.members {
-		if member.canClaim {
-			claimantCount++
-		}
-	}
 	queueDelay := t.getQueueDelay()
 	gracePeriod := queueDelay
-	if 2*claimantCount > min(len(t.group.members), t.group.coreSize) {
+	if t.isMajority(t.countClaimants()) {
 		gracePeriod += claimGracePeriod
 	} else if t.now-t.host.describePace().writeCommittedAt < racerTimeout+queueDelay {
 		gracePeriod += overloadGracePeriod
@@ -74,6 +68,25 @@ func (t *tree) listCore() []topology.Member {
 		}
 	}
 	return core
+}
+
+func (t *tree) countClaimants() (count int) {
+	for _, member := range t.group.members {
+		if member.canClaim {
+			count++
+		}
+	}
+	return count
+}
+
+func (t *tree) isMajority(count int) bool {
+	return 2*count > min(len(t.group.members), t.group.coreSize)
+}
+
+// isNeededToClaim reports whether most of the core could not claim without this member. The
+// others then owe overloadGracePeriod to its entries, so it must not yield to them.
+func (t *tree) isNeededToClaim() bool {
+	return t.group.self.canClaim && !t.role.isDistant && !t.isMajority(t.countClaimants()-1)
 }
 
 // describeGroup returns the view that this member passes to its followers.
@@ -109,7 +122,7 @@ func (t *tree) leaveCoreIfSurplus() {
 	// On busy processors a position is always overdue, and a large core keeps them busy.
 	pace := t.host.describePace()
 	isStalled := pace.isStalled && t.now-pace.writeCommittedAt > silenceTimeout
-	if t.now < t.role.stayUntil || isStalled || !t.isSurplus(core) {
+	if t.now < t.role.stayUntil || isStalled || !t.isSurplus(core) || t.isNeededToClaim() {
 		return
 	}
 	// Nobody forwards a follower's messages.
