@@ -75,7 +75,7 @@ Each level of the narrow trees added about 14 ms to a write, at a round trip of 
 | **Checkpoints on the highest IDs.** The lowest form the core, and an author moves 33 MB/s each way | Kept, and not measured alone. It favoured distant members, whose upload of 84 MB then filled their region's link for 48-72 s, against 7 s at home (10.44). They now rank last. |
 | Spaced responses to reads, and two followers for each core member | The results were lost |
 
-Followers [now submit batches and ask for read proofs directly at the core](roots.md), and windows [ignore a delay that the log does not cause](external-delay.md). Neither has shown a gain with 35 VMs. Events are [now paced](saturated-client-links.md) on a full link.
+[Direct links from deep followers to the core](roots.md) showed no gain with 35 VMs, and were removed. Windows [ignore a delay that the log does not cause](external-delay.md), which has shown no gain there either. Events are [now paced](saturated-client-links.md) on a full link.
 
 ## One machine
 

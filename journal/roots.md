@@ -7,6 +7,25 @@ Only the batches of the whole log need the tree, to bound each member's upload. 
 
 ## Decision
 
+**Roots were removed.** They gained in simulation, but not at full size, and the busiest core member handled 25-50% more messages. A follower again exchanges messages only with its parent and its own followers.
+
+35 members ran the versions alternately on the same VMs ([time-table.md](time-table.md)). The differences between the runs with and without roots are within the hosts' noise.
+
+| Version | Steady write p50 / p99 in ms | Failed writes; reads | The same after a zone's loss |
+|---|---|---|---|
+| 0.4 | 303 / 3,015 | 28%; 1.3% | 47%; 6% |
+| Before the changes to the trees (23092626) | 184 / 1,671 | 9%; 2.3% | 16%; 0.9% |
+| The same, second run | 160 / 2,097 | 6%; 0.05% | |
+| 34ce7f8d with roots | 135 / 1,540 | 7%; 2.7% | |
+| The same, second run | 180 / 2,228 | 10%; 3.1% | 35%; 7% |
+| 34ce7f8d without roots (`maxDirectFollowerCount` = 0) | 164 / 1,835 | 2%; 0.1% | |
+| The same, second run | 172 / 3,146 | 8%; 0.2% | |
+
+Commits 15cb0847 (`internal/log/rootlink.go`) and ed42cf62 hold the design, and 34ce7f8d is the measured version.
+Two rules of 15cb0847 stay, because the runs without roots had them: a follower times its submission by the parent's opening even if it already knows that the position is open, and it passes a submitted batch on before the announcement that names it.
+
+## The removed design
+
 A follower below the first level also has a *root*, a core member of its zone. It sends the root its batches and its requests for proofs, and gets openings, announcements and identity proofs from it.
 The log's batches descend the tree while the claims are in flight, which takes longer than three hops. If they are late, the follower reads the entry from the store, unless its ancestors report a queue.
 
@@ -48,9 +67,9 @@ They inherit that hop's queue delay, wait three times as long before they read f
 With 600 ms of backlog toward one simulated member, its descendants' write p50 fell from 620 to 97-114 ms. But no window then followed the links from the core to its followers, which needed a further rule,
 a distant region received 1.9 copies of the log in one test, and the VMs gained nothing.
 
-Not tried: leaving a parent whose hop stays 200 ms slower than the others, and four followers for each member whose link has room. Setting `maxDirectFollowerCount` to 0 turns the roots off for a comparison.
+Not tried: leaving a parent whose hop stays 200 ms slower than the others, and four followers for each member whose link has room.
 
-## What still stands in the way
+## What stood in the way of roots
 
 - A follower notices a stalled root or first-level parent only after a heartbeat and its timeout, about 200 ms. Those stalls make up most of the p99 above.
 - The members below a lasting slow hop wait for it. Nothing makes them change their parents until one is 64 positions behind.

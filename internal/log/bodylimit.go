@@ -27,7 +27,7 @@ type bodyLimit struct {
 	expiresAt     time.Duration
 }
 
-// bodyLimitReport tells followers, which send no claims, of the limit at which their parent or root has dropped a submission.
+// bodyLimitReport tells followers, which send no claims, of the limit at which their parent has dropped a submission.
 type bodyLimitReport struct{ rejectedBytes uint64 }
 
 func (m bodyLimitReport) writeTo(w *codec.Writer) {
@@ -61,7 +61,7 @@ func (p *protocol) observeOversizedClaim(batches []logformat.Batch) {
 }
 
 func (p *protocol) handleBodyLimitReport(sender *peerState, m bodyLimitReport) {
-	if u := &p.tree.upstream; sender == u.parent || sender == u.root {
+	if sender == p.tree.upstream.parent {
 		p.observeBodyLimit(int(min(m.rejectedBytes, objectstore.MaxObjectBytes)))
 	}
 }
@@ -84,7 +84,7 @@ func (p *protocol) dropIfOversized(batch *pooledBatch) {
 		if batch.isOversized = true; batch.isOwn {
 			p.effects.oversizedSequences = append(p.effects.oversizedSequences, batch.ID.Sequence)
 		} else if batch.isAdopted || batch.hasOrigin && batch.originID == p.group.self.ID {
-			p.tree.sendToFollowers(bodyLimitReport{uint64(p.bodyLimit.rejectedBytes)})
+			p.sendToEach(p.tree.downstream.followers, bodyLimitReport{uint64(p.bodyLimit.rejectedBytes)})
 		}
 	}
 }

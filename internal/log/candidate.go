@@ -72,7 +72,7 @@ func (p *protocol) matchFingerprint(s *slot) {
 				identitySince = p.findLastWriteTime(batches)
 			}
 			p.acceptResponse(s, batches, identitySince, func(*slot) {
-				p.handleAnnouncement(announcement(c), announcementDelay)
+				p.handleAnnouncement(announcement(c))
 				p.group.broadcast(announcement(c))
 			})
 			return

@@ -26,20 +26,8 @@ func stallMembers(c *faultyCluster) {
 	}
 }
 
-// The limits compare simulated times, which do not depend on the machine.
-func TestLevelsOfTreesAddNoLatency(t *testing.T) {
-	t.Parallel()
-	figures := measureScale(t, scaleScenario{
-		memberCount: 28, tuning: Tuning{FanOut: 1}, writeRate: 1000, paddingBytes: 100, delayUnit: 500 * time.Microsecond, duration: 3 * time.Second, reportsDepths: true,
-	}, 1)
-	for _, operation := range []string{"write", "read"} {
-		require.InDelta(t, figures["depth-1-"+operation+"-p50-ms"], figures["depth-3-"+operation+"-p50-ms"], 4, operation)
-	}
-	require.Less(t, figures["log-copies-from-store"], 0.5)
-}
-
-// dropRootMessages makes the members for which isOld is true behave like release 0.4 toward roots and their followers.
-func dropRootMessages(isOld func(memberID uint64) bool) func(*Config) {
+// dropBacklogReports makes the members for which isOld is true behave like release 0.4, which neither sends nor reads a backlogReport.
+func dropBacklogReports(isOld func(memberID uint64) bool) func(*Config) {
 	return func(config *Config) { config.Transport = oldReleaseTransport{config.Transport, config.MemberID, isOld} }
 }
 
@@ -50,12 +38,12 @@ type oldReleaseTransport struct {
 }
 
 func (t oldReleaseTransport) Send(receiverID uint64, data []byte) {
-	if kind := data[1]; kind != kindRootRequest && kind != kindBacklogReport || !t.isOld(t.senderID) && !t.isOld(receiverID) {
+	if data[1] != kindBacklogReport || !t.isOld(t.senderID) && !t.isOld(receiverID) {
 		t.Transport.Send(receiverID, data)
 	}
 }
 
-func TestTreesWorkWithMembersThatKnowNoRoots(t *testing.T) {
+func TestTreesWorkWithMembersThatKnowNoBacklogReports(t *testing.T) {
 	for name, isOld := range map[string]func(uint64) bool{
 		"core":      func(id uint64) bool { return id <= 7 },
 		"alternate": func(id uint64) bool { return id%2 == 0 },
@@ -63,7 +51,7 @@ func TestTreesWorkWithMembersThatKnowNoRoots(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, 1)
-			c.tuning.FanOut, c.adjustConfig = 1, dropRootMessages(isOld)
+			c.tuning.FanOut, c.adjustConfig = 1, dropBacklogReports(isOld)
 			c.run(func(ctx context.Context) {
 				c.startMembers(ctx, 24)
 				c.sleep(ctx, 2*rejoinDelay)

@@ -16,10 +16,8 @@ const maxBacklogBytes = 4 << 20
 type downstream struct {
 	// followers is replaced on each change, because effects refer to it.
 	followers []*peerState
-	// directFollowers have this member as their root, and another as their parent. It is replaced in the same way.
-	directFollowers []*peerState
-	width           topology.Width
-	totals          followerTotals
+	width     topology.Width
+	totals    followerTotals
 
 	// unsent is the next update. It waits until updateAt, if isUpdateScheduled, so that a position costs few messages.
 	unsent            update
@@ -48,8 +46,6 @@ type submittedBatch struct {
 type followerLink struct {
 	report     followerReport
 	reportedAt time.Duration
-	// rootRequestedAt is the time of the last rootRequest.
-	rootRequestedAt time.Duration
 }
 
 func (t *tree) handleFollowerReport(sender *peerState, m followerReport) {
@@ -72,7 +68,7 @@ func (t *tree) handleFollowerReport(sender *peerState, m followerReport) {
 		report.state = min(report.state, parentDegraded)
 	}
 	t.sendTo(sender.ID, report)
-	if sender.follower.report, sender.follower.reportedAt = m, t.now; m.isAttached && index < 0 {
+	if sender.follower = (followerLink{m, t.now}); m.isAttached && index < 0 {
 		d.followers = append(slices.Clip(d.followers), sender)
 		t.sendBacklog(sender, m.committed)
 	}
@@ -126,7 +122,6 @@ func (t *tree) updateFollowers() {
 	if slices.ContainsFunc(d.followers, hasLeft) {
 		d.followers = slices.DeleteFunc(slices.Clone(d.followers), hasLeft)
 	}
-	t.updateDirectFollowers()
 	pace := t.host.describePace()
 	d.width.Update(topology.Load{GrowthRate: pace.growthRate, IsStalled: pace.isStalled, IsSaturated: pace.isGroupSaturated}, t.now)
 	d.totals = followerTotals{}
@@ -151,7 +146,7 @@ func (t *tree) forwardOpening(position uint64) {
 	if t.role.isFollower {
 		cutAt = t.upstream.submitAt
 	}
-	t.sendToFollowers(opening{position: position, cutDelay: max(cutAt-t.now, 0)})
+	t.sendToEach(t.downstream.followers, opening{position: position, cutDelay: max(cutAt-t.now, 0)})
 }
 
 // observeBatch takes a batch that has just been pooled.
@@ -170,9 +165,9 @@ func (d *downstream) queueBatch(batch logformat.Batch) {
 
 // observeEntry follows the observation of all batches of entry, which this member has decided.
 func (t *tree) observeEntry(entry logformat.Entry) {
-	if d := &t.downstream; len(d.followers) > 0 || len(d.directFollowers) > 0 {
+	if d := &t.downstream; len(d.followers) > 0 {
 		for _, batch := range entry.Batches {
-			// The root's announcement can overtake a submitted batch.
+			// An entry can be decided before a submitted batch has returned from the parent.
 			if pooled := t.pool.byID[batch.ID]; pooled != nil {
 				t.observeReturn(pooled)
 			}
@@ -198,9 +193,6 @@ func (t *tree) sendUpdate() {
 	d := &t.downstream
 	isDue := len(d.unsent.batches) > 0 && d.isUpdateScheduled && t.isDue(d.updateAt)
 	if isDue || len(d.unsent.announcements) > 0 {
-		if len(d.unsent.announcements) > 0 {
-			t.sendToEach(d.directFollowers, update{announcements: d.unsent.announcements})
-		}
 		for _, part := range splitUpdate(d.unsent) {
 			t.sendToEach(t.downstream.followers, part)
 		}

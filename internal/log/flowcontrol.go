@@ -97,12 +97,10 @@ func (f *flowControl) update(storeDelay time.Duration) {
 	}
 	queues, sharedDelay := f.measureDelays(queueDelays, storeDelay)
 	backlogs, sharedBacklog := f.measureDelays(backlogDelays, storeDelay)
-	if u := &f.tree.upstream; u.parent != nil {
-		uplink, _ := u.getUplink()
-		sharedBacklog = uplink.flow.getBacklogReport(f.now).memberDelay
+	if parent := f.tree.upstream.parent; parent != nil {
 		// The link from the parent carries the whole log, of which the windows below it are a small part. So only a long delay on that path counts.
-		backlogs.memberDelay = max(uplink.flow.GetBacklogDelay(f.now), max(sharedDelay, queues.memberDelay)-flow.MaxExternalDelay)
-		queues.memberDelay = max(queues.memberDelay, uplink.flow.GetQueueDelay(f.now), sharedBacklog)
+		backlogs.memberDelay = max(parent.flow.GetBacklogDelay(f.now), max(sharedDelay, queues.memberDelay)-flow.MaxExternalDelay)
+		queues.memberDelay = max(queues.memberDelay, parent.flow.GetQueueDelay(f.now), sharedBacklog)
 	} else {
 		f.sendReports(f.group.members[1:], queues, backlogs)
 		if f.attribution.Update(sharedBacklog, sharedDelay, f.now) {
@@ -114,7 +112,7 @@ func (f *flowControl) update(storeDelay time.Duration) {
 	f.sharedBacklog.Update(sharedBacklog, f.now)
 	f.ownBacklog.Update(max(sharedBacklog, backlogs.memberDelay), f.now)
 	f.health.isQueued, f.group.queueMargin = f.own.IsCongested(), f.getMargin()
-	f.sendReports(slices.Concat(f.tree.downstream.followers, f.tree.downstream.directFollowers), queueReport{memberDelay: f.own.GetDelay()}, queueReport{memberDelay: f.ownBacklog.GetDelay()})
+	f.sendReports(f.tree.downstream.followers, queueReport{memberDelay: f.own.GetDelay()}, queueReport{memberDelay: f.ownBacklog.GetDelay()})
 }
 
 // measureDelays returns this member's delays, and the one that limits the whole group.

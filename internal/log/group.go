@@ -50,7 +50,6 @@ type peerState struct {
 	roundTrip, roundTripExpiresAt time.Duration
 
 	parent   parentLink
-	root     rootLink
 	follower followerLink
 	flow     peerFlow
 	distance peerDistance
@@ -60,8 +59,7 @@ type peerState struct {
 func newPeerState() *peerState {
 	return &peerState{
 		heardAt: distantPast, expectedSince: distantPast, couldClaimAt: distantPast, referredAt: distantPast, link: link{reportedAt: distantPast, directAt: distantPast},
-		parent: parentLink{reportedAt: distantPast, replyTimer: replyTimer{askedAt: distantFuture}}, flow: peerFlow{receivedAt: distantPast},
-		root:     rootLink{replyTimer: replyTimer{askedAt: distantFuture}, requestedAt: distantPast, acceptedAt: distantPast},
+		parent: parentLink{reportedAt: distantPast, askedAt: distantFuture}, flow: peerFlow{receivedAt: distantPast},
 		distance: peerDistance{queriedAt: distantPast, reportedAt: distantPast},
 	}
 }

@@ -220,10 +220,6 @@ func decodeMessage(data []byte) (message, error) {
 		decoded = readLinkMessage(r, kind)
 	case kindFollowerReport, kindParentReport, kindSubmission, kindOpening, kindUpdate:
 		decoded = readTreeMessage(r, kind)
-	case kindRootRequest:
-		decoded = rootRequest{time.Duration(r.ReadInt())}
-	case kindRootReply:
-		decoded = rootReply{time.Duration(r.ReadInt()), r.ReadBool()}
 	case kindLinkMark, kindMarkAcknowledgement, kindQueueReport, kindBacklogReport:
 		decoded = readFlowMessage(r, kind)
 	case kindReplayReport:

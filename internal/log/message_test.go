@@ -37,8 +37,6 @@ var (
 		relayRequest{receiverIDs: []uint64{2, 3}, data: encodeMessage(proposal{target: 5})},
 		queueReport{linkDelay: 1, memberDelay: 2, treeDelay: 3},
 		backlogReport{linkDelay: 1, memberDelay: 2, treeDelay: 3},
-		rootRequest{sentAt: 1},
-		rootReply{requestSentAt: 1, isAccepted: true},
 		distanceQuery{sentAt: 1},
 		distanceReport{querySentAt: 1, storeLatency: 2, isDistant: true},
 		opening{position: 1, cutDelay: 2},

@@ -110,10 +110,6 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		p.tree.handleFollowerReport(sender, m)
 	case parentReport:
 		p.tree.handleParentReport(sender, m)
-	case rootRequest:
-		p.tree.handleRootRequest(sender, m)
-	case rootReply:
-		p.tree.handleRootReply(sender, m)
 	case submission:
 		p.tree.handleSubmission(sender, m)
 	case opening:
@@ -121,7 +117,7 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 			p.observeOpening(m.position)
 		}
 	case update:
-		p.handleUpdate(sender, m)
+		p.handleUpdate(m)
 	case linkMark, markAcknowledgement, queueReport, backlogReport:
 		p.flow.handleMessage(sender, m)
 	case distanceQuery, distanceReport:
@@ -177,7 +173,7 @@ func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 		sender.link.report, sender.link.reportedAt = m, p.now
 	case announcement:
 		p.echoAnnouncement(sender, m)
-		p.handleAnnouncement(m, announcementDelay)
+		p.handleAnnouncement(m)
 	case candidate:
 		if s := p.getSlot(m.position); s != nil && len(m.batchIDs) > 0 {
 			s.candidates = append(s.candidates, m)
@@ -244,11 +240,11 @@ func (p *protocol) findTarget(id logformat.BatchID, target uint64) uint64 {
 	return target
 }
 
-func (p *protocol) handleUpdate(sender *peerState, m update) {
+func (p *protocol) handleUpdate(m update) {
 	p.tree.poolUpdate(m.batches)
 	p.assembleEntries()
 	for _, a := range m.announcements {
-		p.handleAnnouncement(a, p.tree.getBatchDelay(sender))
+		p.handleAnnouncement(a)
 	}
 }
 
@@ -280,13 +276,12 @@ func (m announcement) buildEntry(batches []logformat.Batch) logformat.Entry {
 	return logformat.Entry{Position: m.position, Timestamp: m.timestamp, ClaimantID: m.claimantID, Batches: batches, Predecessor: m.predecessor}
 }
 
-// handleAnnouncement waits batchDelay for the batches that this member lacks.
-func (p *protocol) handleAnnouncement(m announcement, batchDelay time.Duration) {
+func (p *protocol) handleAnnouncement(m announcement) {
 	p.compareAnnouncement(m)
 	if s := p.getSlot(m.position); s != nil && s.entry == nil {
 		s.announcement = &m
 		p.frontier = max(p.frontier, m.position)
-		p.markOccupied(s, batchDelay)
+		p.markOccupied(s, announcementDelay)
 		p.assembleEntry(s)
 	}
 }

@@ -14,7 +14,7 @@ import (
 //
 // Invariants:
 //   - Only a follower has a parent, and a follower has no mesh.
-//   - A parent is a current peer. So is a root, which only a follower with a parent has.
+//   - A parent is a current peer.
 type tree struct {
 	*stepContext
 	host    treeHost
@@ -75,8 +75,6 @@ type pace struct {
 func (t *tree) checkInvariants() {
 	parent, position := t.upstream.parent, t.window.committed
 	t.assert(parent == nil || t.role.isFollower && t.group.findPeer(parent.ID) == parent, "only a follower has a parent, which is a current peer", position)
-	root := t.upstream.root
-	t.assert(root == nil || parent != nil && t.group.findPeer(root.ID) == root, "only a follower with a parent has a root, which is a current peer", position)
 	t.assert(!t.role.isFollower || len(t.group.mesh) == 0, "a follower has no mesh", position)
 }
 
@@ -85,11 +83,7 @@ func (t *tree) isFollower() bool { return t.role.isFollower }
 // getParent returns nil to a core member, and to a follower that no parent answers.
 func (t *tree) getParent() *peerState { return t.upstream.parent }
 
-// sendToFollowers is for small messages, and includes the members that have this one as their root.
-func (t *tree) sendToFollowers(m message) {
-	t.sendToEach(t.downstream.directFollowers, m)
-	t.sendToEach(t.downstream.followers, m)
-}
+func (t *tree) sendToFollowers(m message) { t.sendToEach(t.downstream.followers, m) }
 
 // countFollowers counts the members that have this one as their parent.
 func (t *tree) countFollowers() int { return len(t.downstream.followers) }
@@ -108,12 +102,6 @@ func (t *tree) observePeerChange() {
 	}
 	isRemoved := func(peer *peerState) bool { return t.group.findPeer(peer.ID) != peer }
 	t.downstream.followers = slices.DeleteFunc(slices.Clone(t.downstream.followers), isRemoved)
-	t.downstream.directFollowers = slices.DeleteFunc(slices.Clone(t.downstream.directFollowers), isRemoved)
-	if t.upstream.root != nil && isRemoved(t.upstream.root) {
-		t.upstream.root = nil
-		t.updateProber()
-		t.expediteOwnBatches()
-	}
 	if t.upstream.candidates = nil; t.upstream.parent != nil && isRemoved(t.upstream.parent) {
 		t.setParent(nil)
 	}

@@ -34,9 +34,6 @@ type upstream struct {
 	// candidates are the possible parents, the preferred one first.
 	candidates []*peerState
 	queriedAt  time.Duration
-	// root is one of rootCandidates, which are the candidates in this zone's part of the core, or nil. See rootlink.go.
-	root           *peerState
-	rootCandidates []*peerState
 	// view is from the parent's report at viewAt.
 	view         groupView
 	viewAt       time.Duration
@@ -56,22 +53,13 @@ type parentLink struct {
 	reportedAt time.Duration
 	// advancedAt is when a report last showed a higher committed position.
 	advancedAt time.Duration
-	replyTimer
-}
-
-// replyTimer measures a peer's replies to one kind of message.
-type replyTimer struct {
-	// askedAt is when the oldest unanswered message was sent, or distantFuture.
+	// askedAt is when the oldest unanswered followerReport was sent, or distantFuture.
 	askedAt time.Duration
-	// roundTrip is the smoothed time until a reply, and deviation its mean deviation.
+	// roundTrip is the smoothed time until a parentReport, and deviation its mean deviation.
 	roundTrip, deviation time.Duration
 }
 
-func (t *tree) isReplyOverdue(l *replyTimer, queueDelay time.Duration) bool {
-	return l.askedAt != distantFuture && t.isDue(l.askedAt+minReplyTimeout+4*l.roundTrip+queueDelay)
-}
-
-func (l *replyTimer) observeRoundTrip(sample time.Duration) {
+func (l *parentLink) observeRoundTrip(sample time.Duration) {
 	if l.roundTrip == 0 {
 		l.roundTrip = sample
 	}
@@ -98,7 +86,7 @@ func (t *tree) getParentState(peer *peerState) parentState {
 		return parentDetached
 	case l.report.state == parentDegraded && t.sharesBacklogWith(peer):
 		return parentHealthy
-	case t.isReplyOverdue(&l.replyTimer, queueDelay):
+	case l.askedAt != distantFuture && t.isDue(l.askedAt+minReplyTimeout+4*l.roundTrip+queueDelay):
 		return min(l.report.state, parentDegraded)
 	}
 	return l.report.state
@@ -150,18 +138,14 @@ func (t *tree) updateUpstream() {
 		}
 	}
 	t.queryCandidates(bestState)
-	t.updateRoot()
 }
 
 func (t *tree) listCandidates() {
 	u, core := &t.upstream, t.listViewedCore()
 	u.vacancyCount = topology.CountVacancies(core, t.group.self.Zone, t.group.coreSize)
-	u.candidates, u.rootCandidates = []*peerState{}, nil
-	surroundings := t.describeSurroundings(core)
-	for _, id := range topology.ListParents(surroundings, t.getFanOut()) {
-		if u.candidates = append(u.candidates, t.group.findPeer(id)); slices.Contains(surroundings.RootIDs, id) {
-			u.rootCandidates = append(u.rootCandidates, t.group.findPeer(id))
-		}
+	u.candidates = []*peerState{}
+	for _, id := range topology.ListParents(t.describeSurroundings(core), t.getFanOut()) {
+		u.candidates = append(u.candidates, t.group.findPeer(id))
 	}
 	// A degraded core member is the last resort, which keeps a store outage from sending every follower into the core.
 	for _, peer := range t.group.peers {
@@ -175,17 +159,13 @@ func (t *tree) setParent(parent *peerState) {
 	u := &t.upstream
 	u.parent = parent
 	if parent == nil {
-		u.root = nil
-		t.updateProber()
+		t.reads.setProber(t.group.self.ID)
 		return
 	}
-	u.orphanedAt, u.changedAt = distantFuture, t.now
+	u.orphanedAt, u.changedAt, u.submitAt = distantFuture, t.now, t.now
 	u.view, u.viewAt = parent.parent.report.view, parent.parent.reportedAt
-	if u.root == nil {
-		u.submitAt = t.now
-		t.updateProber()
-		t.expediteOwnBatches()
-	}
+	t.reads.setProber(parent.ID)
+	t.expediteOwnBatches()
 	t.counters.ParentChangeCount++
 }
 
@@ -247,22 +227,18 @@ func (t *tree) handleParentReport(sender *peerState, m parentReport) {
 	t.relay.requestEntries(sender.ID, m.committed, sender == t.upstream.parent)
 }
 
-// handleOpening times the next submission to arrive just before the root or the parent passes batches on.
+// handleOpening times the next submission to arrive just before the parent passes batches on.
 // The racers therefore wait for no follower, and a follower cuts one batch for each position.
 func (t *tree) handleOpening(sender *peerState, m opening) {
-	u := &t.upstream
-	if u.parent == nil || m.position <= u.timedPosition {
-		return
-	}
-	if uplink, timer := u.getUplink(); sender == uplink {
+	if u := &t.upstream; sender == u.parent && m.position > u.timedPosition {
 		u.timedPosition = m.position
 		u.hasSubmitted, u.isOvertaken = false, !u.hasSubmitted && t.now < u.submitAt
 		u.cutInterval = min(m.cutDelay, time.Second)
-		u.submitAt = t.now + u.cutInterval - timer.roundTrip - timer.deviation - submissionMargin
+		u.submitAt = t.now + u.cutInterval - sender.parent.roundTrip - sender.parent.deviation - submissionMargin
 	}
 }
 
-// submitBatches sends the root or the parent this member's records and those of its followers.
+// submitBatches sends the parent this member's records and those of its followers.
 func (t *tree) submitBatches(hasDemand bool) {
 	u := &t.upstream
 	isOvertaken := u.isOvertaken
@@ -270,10 +246,9 @@ func (t *tree) submitBatches(hasDemand bool) {
 	if u.parent == nil || t.isBehind() {
 		return
 	}
-	uplink, timer := u.getUplink()
-	// The receiver sees to a batch that it has received, so one is sent again only in case it was lost.
+	// The parent sees to a batch that it has received, so one is sent again only in case it was lost.
 	isOverdue := func(batch *pooledBatch) bool {
-		timeout := pacing.ComputeBackoff(2*t.host.describePace().putHedgeDelay, batch.submissionCount) + 2*t.getQueueDelay() + uplink.distance.GetRoundTrip()
+		timeout := pacing.ComputeBackoff(2*t.host.describePace().putHedgeDelay, batch.submissionCount) + 2*t.getQueueDelay() + u.parent.distance.GetRoundTrip()
 		if batch.claimCount > 0 {
 			timeout += silenceTimeout
 		}
@@ -291,10 +266,10 @@ func (t *tree) submitBatches(hasDemand bool) {
 	}
 	// A follower cuts no token. One could reach a copy of its process, which candidate rules out.
 	batches = append(batches, t.host.cutWaitingBatches(t.window.frontier+1)...)
-	t.sendTo(uplink.ID, submission{t.adoptSubmissions(batches, t.window.frontier+1)})
+	t.sendTo(u.parent.ID, submission{t.adoptSubmissions(batches, t.window.frontier+1)})
 	if !isOvertaken {
 		// The opening that this causes sets the time again.
-		u.hasSubmitted, u.submitAt = true, t.now+max(u.cutInterval, t.host.describePace().interval)+timer.roundTrip
+		u.hasSubmitted, u.submitAt = true, t.now+max(u.cutInterval, t.host.describePace().interval)+u.parent.parent.roundTrip
 	}
 }
 
