@@ -86,8 +86,11 @@ The further pings changed the draws of `TestStragglerStopsRacingUntilItsLinkReco
 The reference is now the lowest of the first 16 samples. That removes one cause only: 11 of 40 other seeds still miss the test's limit, against 11 of 60 before.
 In three traced seeds the member returned, compared its few new samples of the store with its peers' many, and left the core again for 2 s. Waiting for 32 samples instead of 8 did not help.
 
-## Whether to keep them
+A later attempt found the cause. On a link with jitter, four round trips in a row can exceed 20 ms, so a peer counts as remote. The lowest of the member's 8 new samples of the store is then 15 ms above that peer's lowest of many.
+The member counts as distant for one heartbeat, leaves the core, and waits `rejoinDelay`. Two changes were tried and not kept, against 5 of 20 seeds without them:
+forgetting all peers' round trips at a recovery (4 of 30), and also comparing with the lowest latency of the member's region (5 of 40).
 
-At [full size](time-table.md#40000-services-1), two runs with roots failed 7-10% of the writes and 3% of the reads, and two without them 2-8% and 0.1-0.2%. Two runs of one version differ as much, so **no gain is shown**, and a loss is not excluded.
-That favours the simpler design. Commit 2fffeca8 removes roots, and the next one undoes that: seed 8 of `TestCoreWithoutStoreIsReplacedInTimeOnEverySeed` then takes 1,697 ms against its limit of 1,500.
-The trace matches bug 1.40, in which followers that have joined the core leave it again. The removal can follow the fix of that. The independent checks under faults all ran with roots.
+## The removal
+
+It first failed seed 8 of `TestCoreWithoutStoreIsReplacedInTimeOnEverySeed`, with 1,697 ms against the limit of 1,500, and so waited for the fix of [1.40](bugs/1.40-slow-replacement-of-core.md).
+The independent checks under faults before that all ran with roots.

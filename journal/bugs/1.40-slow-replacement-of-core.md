@@ -1,6 +1,6 @@
 # 1.40 Writes take up to 1.9 s when the whole core loses the store
 
-Status: no longer shows, for an unknown reason; two attempts at a fix failed and were undone
+Status: fixed, at the third attempt
 
 ## Found by
 
@@ -16,10 +16,18 @@ The old core keeps opening positions, so over 30 are vacant when the first follo
 Its first commit also gives the old core the grace period for overload, so the vacancies close and no more followers join.
 On seed 10, the notices of the old core's failing claims moreover postponed the takeover of one position by 0.9 s. Seed 22, with few slow writes, was not explained.
 
+The follower that had joined also left again within 100 ms, because the old core's members counted as able during that grace period, and had lower IDs.
+
 ## Fix
 
-None. In one attempt, the notices of members that cannot claim no longer postponed a takeover. The same three seeds failed, with 1.6-2.3 s, because the retry budget then set the pace. It was undone.
-A fix must change the budget or the grace period, which both protect an overloaded store.
+- A member that can claim stays in the core while most of it cannot. At most four such members stay, and the grace period is unchanged.
+- A group in which no member reaches the store opens no position beyond an overdue one. The vacant positions then fit into about one burst of the retry budget.
+
+Without [roots](../roots.md), the slowest write of a seed had a median of 939 ms and a maximum of 1,697 on 60 seeds. With both changes it has 905 and 1,067 on 96. They were not measured separately.
+
+## Failed attempts
+
+In one attempt, the notices of members that cannot claim no longer postponed a takeover. The same three seeds failed, with 1.6-2.3 s, because the retry budget then set the pace. It was undone.
 
 A second attempt changed both. The slowest write, on 48 seeds:
 
@@ -35,8 +43,9 @@ They also slowed the usual replacement, and were undone.
 
 ## Cost
 
-None.
+Writes that arrive during a stall of the store are claimed only after the position that blocks the log, which is one more PUT's latency.
+With fewer than four able members, the old core can still keep its places for 10 s.
 
 ## Test
 
-`TestCoreWithoutStoreIsReplacedInTimeOnEverySeed` in `internal/log` requires the limit on 96 seeds.
+`TestCoreWithoutStoreIsReplacedInTimeOnEverySeed` in `internal/log` requires the limit on 96 seeds. `TestMemberThatCanClaimDoesNotYieldToCoreThatCannot` and `TestGroupWithoutStoreStopsOpeningPositions` each cover one change.

@@ -1,6 +1,6 @@
 # 11.26 Members without peer links recover slowly from an overload
 
-Status: open, with 11.51, 11.65 and 11.73. The simulation found it.
+Status: reduced, and still open, with 11.51, 11.65 and 11.73. The simulation found it.
 
 With the limit for unlinked groups lowered from 20 s to 5 s, 2 of 200 fresh capped seeds failed: 2052200017 and 2052200135. So the limit stays at 20 s.
 Of the three known seeds, 2052006056 and 2052006120 met 5 s, which may be due to other draws. Seed 2052000097 still misses 20 s, and so does the fresh seed 2052300055, also without the changes to flow control.
@@ -25,3 +25,20 @@ Seed 2000000016 had a write p90 of 1.1 s, instead of 89 ms, 5 s after a burst. T
 
 In `TestFollowerReceivesMissedEntriesAboutOnce`, the link carried 1.5-1.8 copies before, and 1.2-1.4 after.
 The four planted bugs `flow-*` had been reported on that seed, which proved nothing. `mutate` now counts a seed only if it passes without the bug.
+
+## A lagging member without peer links slowed itself (fixed)
+
+| Cause | Fix | Test |
+|---|---|---|
+| A failed GET above the next position waited like a hedge, for four times the queue margin, or 8 s. After the limit on GETs had refused a replay's requests, it repeated them one at a time: 15 positions a second, in a log that grew by 75. | Only a GET that is in flight delays the next in that way. | `TestFailedDownloadDoesNotWaitForQueues` |
+| A batch that had lost four races counted as a queue on the member's link, which grew with time. That slowed the member's claims, so it lost further races on an idle link. | It does not count while the member may not claim, or for 1 s after a fast upload. | `TestLostRacesShowUploadDelayOnlyIfLinkMayBeTheCause` |
+| Answered polls of a position counted toward the backoff of its download, so one failed GET cost up to 1 s. | They no longer count. | `TestPollsDoNotLengthenBackoffOfDownload` |
+
+The third cause made `TestAllRequestsCompleteUnderFaults/all_cut_off` fail on 2 of 40 seeds; now 2 of 300 fail. In one of those a member's first survey lasted 10 s among lost requests, and the other was not traced.
+
+The experiment for the first two ran 300 capped seeds from 2070000000, without the phase of faults, and with missing or faulty peer links in each. 23 missed 5 s before them, 19 with the first and a part of the second, and 16 with both.
+Small changes shift which seeds fail, so those counts are weak evidence, and each cause rests on a trace. **The limit therefore stays at 20 s.** What remains:
+
+- A member that was 300-600 positions behind needs 5-10 s to survey and replay them. The simulated store's pages of 8 keys and segments of 64 positions limit both to about 110-200 positions a second.
+- Several seeds miss the limit by 100-300 ms, probably because downloads stay limited for `flow.MemoryPeriod`, which adds a round trip.
+- A lagging follower waits for the queue margin again in each segment, because it marks positions as occupied only under a pin. Marking them at once left 19 failed seeds of 19, and was not kept.
