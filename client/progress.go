@@ -23,6 +23,8 @@ const (
 	// watchPositionsKey asks for progress beside a watch from a future revision, and for the events that a watch from
 	// revision 0 has at the revision of its create response. Members from release 0.3 confirm it in the response metadata.
 	watchPositionsKey = "tailrace-watch-positions"
+	// watchCompactionKey asks for progress after each compaction. All progress for the whole stream then has the compacted revision.
+	watchCompactionKey = "tailrace-watch-compaction"
 )
 
 // ResumedWatchFilter marks the create request of a watch that has left another stream. A member accepts its start
@@ -91,6 +93,8 @@ type progressStream struct {
 	placement *watchPlacement
 	// showsCreationEvents is set if the caller has requested watchPositionsKey itself, as the proxy does for a Go client.
 	showsCreationEvents bool
+	// showsCompaction is the same for watchCompactionKey.
+	showsCompaction bool
 	// sendMutex is held while a request is sent, which can wait for flow control.
 	sendMutex    sync.Mutex
 	isSendClosed bool
@@ -121,7 +125,7 @@ func newProgressStream(ownerCtx context.Context, conn *grpc.ClientConn, stream g
 		progressed: make(chan struct{}, 1), byID: map[int64]*watchPosition{}, resumedAt: time.Now(),
 	}
 	outgoing, _ := metadata.FromOutgoingContext(ownerCtx)
-	s.showsCreationEvents = len(outgoing[watchPositionsKey]) > 0
+	s.showsCreationEvents, s.showsCompaction = len(outgoing[watchPositionsKey]) > 0, len(outgoing[watchCompactionKey]) > 0
 	if previous, exists := failedStreams.LoadAndDelete(s.owner); exists {
 		s.inherited = previous.(*progressStream).takePositions()
 	}
@@ -251,7 +255,11 @@ func (s *progressStream) observeResponse(response *pb.WatchResponse) bool {
 	case response.Canceled:
 		delete(s.byID, response.WatchId)
 	case response.WatchId == streamWatchID:
-		return s.observeProgress(response.Header.GetClusterId(), revision)
+		mayBeReport := response.CompactRevision != 0 && !s.showsCompaction
+		if mayBeReport {
+			response.CompactRevision = 0 // clientv3 would end its watches.
+		}
+		return s.observeProgress(response.Header.GetClusterId(), revision, mayBeReport)
 	case position == nil, response.Fragment:
 	case position.hiddenRevision != 0 && revision == 0: // The member cannot send the events of hiddenRevision.
 		position.startRevision = 0
@@ -286,8 +294,9 @@ func (s *progressStream) observeCreation(response *pb.WatchResponse, position *w
 	}
 }
 
-func (s *progressStream) observeProgress(clusterID uint64, revision int64) (isForCaller bool) {
-	isForCaller = s.callerRequestCount > 0 || s.ownRequestCount == 0 || time.Since(s.callerRequestTime) < progressInterval
+// observeProgress takes mayBeReport if the member may have sent the progress for watchCompactionKey, without a request.
+func (s *progressStream) observeProgress(clusterID uint64, revision int64, mayBeReport bool) (isForCaller bool) {
+	isForCaller = s.callerRequestCount > 0 || s.ownRequestCount == 0 && !mayBeReport || time.Since(s.callerRequestTime) < progressInterval
 	if s.callerRequestCount > 0 {
 		s.callerRequestCount--
 	} else {

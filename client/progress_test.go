@@ -206,7 +206,26 @@ func TestResumedWatchSkipsOnlyRevisionsThatAreKnownToBeEmpty(t *testing.T) {
 	})
 }
 
-// A member that lacks the compacted revisions in memory needs this start revision.
+func TestReportOfCompactionIsHiddenAndAdvancesWatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWatchCluster(t, client.Options{})
+		c.openStream()
+		c.startWatch("key", 10)
+		c.revision.Store(50)
+		c.responses <- &pb.WatchResponse{WatchId: clientv3.InvalidWatchID, CompactRevision: 50}
+		synctest.Wait()
+		require.Empty(t, c.received)
+		require.Error(t, c.failStream(rpctypes.ErrGRPCStopped))
+		require.EqualValues(t, 50, c.startWatch("key", 10))
+
+		require.NoError(t, c.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}}))
+		<-c.received
+		c.responses <- &pb.WatchResponse{WatchId: clientv3.InvalidWatchID, CompactRevision: 50}
+		require.Zero(t, (<-c.received).CompactRevision)
+	})
+}
+
+// The member fails before it reports the compaction. One that lacks the compacted revisions in memory needs this start revision.
 func TestIdleWatchResumesRightAfterCompaction(t *testing.T) {
 	const compactRevision = 50
 	var startRevision int64

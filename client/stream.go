@@ -68,7 +68,7 @@ func interceptMovableStream(ctx context.Context, description *grpc.StreamDesc, c
 		s.selected.isPacked = method != pb.KV_RangeStream_FullMethodName
 		s.selected.awaitsFirstChunk.Store(method == pb.KV_RangeStream_FullMethodName)
 		if method == pb.Watch_Watch_FullMethodName {
-			s.selected.placement, ctx = new(watchPlacement), setMetadata(ctx, watchPositionsKey, "true")
+			s.selected.placement, ctx = new(watchPlacement), setMetadata(setMetadata(ctx, watchPositionsKey, "true"), watchCompactionKey, "true")
 		}
 		s.ctx, s.cancel = newMovableContext(ctx, s.selected)
 		var err error

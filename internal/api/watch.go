@@ -9,6 +9,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/admission"
 	"github.com/nilvane/tailrace/internal/api/watch"
+	"github.com/nilvane/tailrace/internal/base/wakeup"
 )
 
 // watchPositionsKey requests watch.Connection.TracksPositions, and confirms it in the response.
@@ -44,6 +45,7 @@ func (m *watchMessage) IsLastPart() bool { return m.response.IsLastPart() }
 func newWatchService(server *Server) pb.WatchServer {
 	server.observeTokenKey()
 	server.hub.TrackTokenKey(func() uint32 { return server.state.Auth().GetTokenKeyID() })
+	server.tasks.Go(func() { wakeup.RunPeriodically(server.drainCtx, monitorInterval, server.hub.ReportCompaction) })
 	return &watchService{server: server}
 }
 

@@ -194,6 +194,17 @@ func TestProgressReportsCompactionOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestCompactionIsReportedWithoutProgressRequest(t *testing.T) {
+	f := startFixture(t)
+	kv, stream := pb.NewKVClient(f.dial()), f.openWatch(withMetadata(t, watchCompactionKey, "true"))
+	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
+	testassert.RequireOK(stream.Recv())(t)
+	revision := testassert.RequireOK(kv.Put(t.Context(), &pb.PutRequest{Key: []byte("other")}))(t).Header.Revision
+	testassert.RequireOK(kv.Compact(t.Context(), &pb.CompactionRequest{Revision: revision}))(t)
+	response := testassert.RequireOK(stream.Recv())(t)
+	require.Equal(t, []int64{revision, revision}, []int64{response.Header.Revision, response.CompactRevision})
+}
+
 func TestFinalProgressOfLaggingMemberEndsAtRotation(t *testing.T) {
 	put, rotate := newPutCommand("other", ""), command.Command{Auth: auth.NewTokenKeyReplacement()}
 	compact := command.Command{Compact: &pb.CompactionRequest{Revision: 3}}

@@ -1,6 +1,6 @@
 # 7.14 The Go client's moves ended idle watches as compacted
 
-Status: partly fixed; no fix is possible for the rest
+Status: fixed, except if the member fails within about 0.1 s of the compaction (1 s if compactions are frequent), and for large events at the creation
 
 ## Found by
 
@@ -26,18 +26,23 @@ Three more cases need the members of 0.3:
 | A watch from a future revision suppresses progress | With `tailrace-watch-positions`, the member answers anyway. The client drops the response for its caller. |
 | A watch from revision 0 without an event | With the same key, the member also sends its events at the revision R of its creation. The client hides them, and repeats them if it raises a start at R. That is right for a resumed watch, to which `clientv3` would give them too, and for a new one. |
 
+A member now also sends progress within 0.1 s of a compaction, at most once a second, to each stream with `tailrace-watch-compaction` (`internal/api/watch/compaction.go`). The client sets that key, and hides the response.
+On real processes, all members were restarted 0.5 s after a compaction: the watches of a Go client, direct and through the proxy, ended in 3 of 3 rounds before, and in none after.
+In one run each of 70 s with kills, pauses, rotations and a compaction a second, 35 direct watches of the Go client ended as compacted before, and none after; through the proxy, none and 3. Neither run missed or repeated any of 14,000 events.
+
 The compaction error stays where nothing proves the revisions empty. Once they have left the new member's memory, a key that was put and deleted in them leaves the same state as one that was never written.
 Members of 0.2 send none of this evidence. A watch from revision 0 also has none if R is compacted before it is read, or has over 16 KiB of its events. That limit is a choice: the client would hold them for each idle watch.
 
 ## Cost
 
-One progress request every 5 s for each watch stream. A watch from revision 0, of the Go client or the proxy, costs the member a read of one revision, usually from memory (not timed).
+One progress request every 5 s for each watch stream, and one response for each compaction. A watch from revision 0, of the Go client or the proxy, costs the member a read of one revision, usually from memory (not timed).
 
 ## Test
 
 `TestResumedWatchSkipsOnlyRevisionsThatAreKnownToBeEmpty`, `TestAmbiguousResumptionSkipsNothing`, `TestRebalancedWatchResumesAtCurrentRevision`, `TestIdleWatchOfGoClientResumesAfterCompaction`, `TestNewWatchFromRevisionOfEarlierCreationSkipsNothing`, `TestWatchInAnotherClusterSkipsNothing`.
 `TestIdleWatchSurvivesKillRightAfterCompaction`, `TestStreamWithFutureWatchSpreads`, `TestCallerGetsNoProgressBesideFutureWatch`, `TestWatchFromRevisionZeroResumesWithEventsOfItsCreation`, `internal/api/watch/resumption_test.go`.
-`TestIdleWatchResumesRightAfterCompaction`, whose members have no window, is expected to fail.
+`TestReportOfCompactionIsHiddenAndAdvancesWatches`, `TestCompactionIsReportedWithoutProgressRequest`, `TestCompactionIsReportedAfterEventsAndOnlyOnRequest`.
+`TestIdleWatchResumesRightAfterCompaction`, whose members have no window and report nothing, is expected to fail.
 
 ## Independent check
 

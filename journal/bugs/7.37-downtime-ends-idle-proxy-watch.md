@@ -1,6 +1,6 @@
 # 7.37 A downtime ends the proxy's idle watches as compacted
 
-Status: fixed, except for a compaction that bypassed the proxy in the last 5 s or on members before 0.3 (an attempt failed)
+Status: fixed, except for a compaction that bypassed the proxy in the last 0.1 s (1 s if compactions are frequent; 5 s on members of 0.4), or that commits after the stream has ended
 
 ## Found by
 
@@ -26,6 +26,10 @@ On real processes, the original case then passed (one run). Its checker now skip
 
 An independent tester (a model) of the fix found that the Go client's watch still ended after a compaction that the proxy had forwarded: it got no notification, and its own positions are up to 5 s old.
 It now gets one, and hides it from its caller. On real processes, its watch then survived a rotation and a downtime (one run each).
+
+Members now send that progress after each compaction, without a request ([7.14](7.14-move-ends-idle-watch.md)). With a downtime 0.5 s after a compaction that bypassed the proxy, the watch ended in 3 of 3 rounds before, and in none after.
+
+Not built: the proxy could keep the positions of an ended stream for its connection, and raise the start of the resumed watches as the Go client does. That needs no notification, but also the events of each creation revision. A direct `clientv3` ends in these cases too.
 
 ## Failed attempt
 

@@ -1,6 +1,6 @@
 # 9.9 A failed Lock or Mutex call leaves its caller as the owner
 
-Status: partly fixed; no fix is possible for the rest
+Status: partly fixed; no fix is possible for an owner, and none was built for a waiter
 
 ## Found by
 
@@ -21,6 +21,14 @@ A stopping server leaves its unfinished withdrawals to the next one of the proce
 A member that is killed just before it sends the response leaves the same log as one that is killed just after it. In the second run the caller holds the lock, so a deletion of the key would give two holders.
 A waiter is no different: the others cannot tell its dead member from one without peer links, which will return the key.
 `concurrency.Mutex` sends a plain transaction, and a member cannot tell a response that the client used from one that it dropped at its deadline.
+
+### Second reading
+
+The argument holds for a key that has been the owner, and for any decision by the other members. It misses one case: a member that restarts with its disk, while the key of its dead call still waits.
+A key that has never been the owner was never returned, so that member could withdraw its put. That is the case of the expected failure.
+
+It was not built. The member would need a local record of each waiting call, which is a new stored format, and a write for each Lock that waits.
+A second process on a copy of that disk would withdraw the put of a live call, which can become the owner between the check and the deletion: two holders. The gain is limited to a restart before the waiter's turn.
 
 ## Cost
 

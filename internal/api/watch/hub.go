@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
@@ -60,6 +61,8 @@ type Hub struct {
 	// keyPeriod is nil before TrackTokenKey.
 	keyPeriod atomic.Pointer[tokenKeyPeriod]
 
+	compactionPeriod atomic.Pointer[compactionPeriod]
+
 	historyReadSlots chan struct{}
 	history          historyCache
 
@@ -89,6 +92,7 @@ func NewHub(store *mvcc.Store, options Options) *Hub {
 		historyReadSlots: make(chan struct{}, options.MaxHistoryReads),
 	}
 	h.window.Store(newEmptyWindow(store.Revision()))
+	h.startCompactionPeriod(time.Time{})
 	h.lifetime, h.cancel = context.WithCancel(context.Background())
 	h.dispatcher.Go(h.runDispatcher)
 	return h

@@ -49,7 +49,7 @@ type Connection struct {
 	// suppress progress. One without a start revision first gets the events of the revision of its create
 	// response or, if those are compacted or exceed maxCreationEventBytes, an empty response with revision 0.
 	TracksPositions bool
-	// ReportsCompaction is for the proxy. It sets compact_revision in the answers to progress requests.
+	// ReportsCompaction is for package client. It sets compact_revision in the answers to progress requests, and enables Hub.ReportCompaction.
 	ReportsCompaction bool
 	// Access, unless nil, enables progress notifications before a loss of access ends the stream.
 	Access AccessChecker
@@ -89,6 +89,9 @@ type stream struct {
 	// keyPeriod began before any replacement of the key of the stream's token. It is nil without Connection.Access.
 	keyPeriod     *tokenKeyPeriod
 	stopKeyWakeup func() bool
+	// compactionPeriod is nil without Connection.ReportsCompaction.
+	compactionPeriod     *compactionPeriod
+	stopCompactionWakeup func() bool
 	// sentRevision is the highest Revision of a sent response with events.
 	sentRevision          int64
 	hasIncompleteResponse bool
@@ -131,6 +134,7 @@ func (s *stream) run(ctx context.Context) (err error) {
 			err = s.waitForWork(ctx)
 		}
 		if err == nil {
+			s.followCompactionPeriod()
 			err = s.deliverRound(ctx)
 		}
 	}
@@ -164,6 +168,9 @@ func (s *stream) waitForWork(ctx context.Context) (err error) {
 func (s *stream) close() {
 	if s.stopKeyWakeup != nil {
 		s.stopKeyWakeup()
+	}
+	if s.stopCompactionWakeup != nil {
+		s.stopCompactionWakeup()
 	}
 	for _, w := range s.watchers {
 		s.stopWatcher(w)
