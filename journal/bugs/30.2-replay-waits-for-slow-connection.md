@@ -32,7 +32,7 @@ An earlier run of the first row took 6.5 s, which was not traced.
 
 ## What remains
 
-Other callers of `ReadEntry`, such as audits, a restore's replay and the operator's commands, do not hedge. They keep a connection that delivers 16 KiB in each timeout for up to 16 timeouts.
+Other callers of `ReadEntry` did not hedge either, which is [32.1](32.1-tools-wait-for-slow-get.md).
 
 ## Test
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
 )
 
@@ -42,6 +41,41 @@ func TestReadEntryReplacesASlowConnection(t *testing.T) {
 		object, err := f.ReadEntry(ctx, testPosition)
 		assert.NoError(t, err)
 		assert.Equal(t, KindEntry, object.Kind)
-		assert.Less(knownbug.ExpectFailure(t, "32.1"), f.simulation.Now()-startTime, 10*time.Second, "simulated time")
+		assert.Less(t, f.simulation.Now()-startTime, 10*time.Second, "simulated time")
+	})
+}
+
+// slowLinkStore answers each GET of testKey as if that had slowLinkEntryBytes, and all shared a link of 20 KB/s.
+type slowLinkStore struct {
+	objectstore.Store
+	simulation   *simscheduler.Simulation
+	runningCount int64
+	sentBytes    int64
+}
+
+const slowLinkEntryBytes = 500_000
+
+func (s *slowLinkStore) Get(ctx context.Context, key string) ([]byte, error) {
+	s.runningCount++
+	defer func() { s.runningCount-- }()
+	for receivedBytes := int64(0); key == testKey && receivedBytes < slowLinkEntryBytes; {
+		if err := s.simulation.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return nil, err
+		}
+		receivedBytes, s.sentBytes = receivedBytes+2000/s.runningCount, s.sentBytes+2000/s.runningCount
+		objectstore.GetProgressFunc(ctx)(receivedBytes, slowLinkEntryBytes)
+	}
+	return s.Store.Get(ctx, key)
+}
+
+func TestReadEntryKeepsItsConnectionOnASlowLink(t *testing.T) {
+	runFixture(t, func(ctx context.Context, f fixture) {
+		f.objects.Set(testKey, encodeEntry(testPosition, testClusterID))
+		link := &slowLinkStore{Store: f.bucket.Store, simulation: f.simulation}
+		f.bucket.Store = link
+		object, err := f.ReadEntry(ctx, testPosition)
+		assert.NoError(t, err)
+		assert.Equal(t, KindEntry, object.Kind)
+		assert.Less(t, link.sentBytes, int64(slowLinkEntryBytes*11/10))
 	})
 }

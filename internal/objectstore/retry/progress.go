@@ -17,7 +17,12 @@ const minProgressBytes = 16 << 10
 func WithProgressTimeout(ctx context.Context, tasks scheduler.Scheduler, timeout time.Duration) (context.Context, context.CancelFunc) {
 	var receivedBytes atomic.Int64
 	previousBytes, periodCount := int64(0), 0
-	ctx = objectstore.WithProgress(ctx, func(byteCount, _ int64) { receivedBytes.Store(byteCount) })
+	ctx = objectstore.WithProgress(ctx, func(byteCount, _ int64) {
+		// A hedge reports too, and begins at 0.
+		if stored := receivedBytes.Load(); byteCount > stored {
+			receivedBytes.CompareAndSwap(stored, byteCount)
+		}
+	})
 	return tasks.WithExtensibleTimeout(ctx, timeout, func() bool {
 		requiredBytes := previousBytes + minProgressBytes
 		previousBytes, periodCount = receivedBytes.Load(), periodCount+1

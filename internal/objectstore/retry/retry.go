@@ -45,7 +45,7 @@ type Store struct {
 	UnreadableFailureCount int
 	// CountsAnyFailure makes DoRead count every error and timeout, not only those of objectstore.MayBeUnreadable. An outage still does not count.
 	CountsAnyFailure bool
-	// ExtendsTimeout gives each attempt the timeout of WithProgressTimeout, for a GET of an unknown size.
+	// ExtendsTimeout gives each attempt the timeout of WithProgressTimeout, for a GET of an unknown size. ReadObject then hedges a slow one.
 	ExtendsTimeout bool
 
 	isListing bool

@@ -67,7 +67,11 @@ func (s Store) isFailureOfObject(ctx context.Context, err error) bool {
 // ReadObject is Get under DoRead.
 func (s Store) ReadObject(ctx context.Context, key string) (body []byte, err error) {
 	err = s.DoRead(ctx, key, func(ctx context.Context) error {
-		body, err = s.Store.Get(ctx, key)
+		if s.ExtendsTimeout {
+			body, err = s.getWithHedges(ctx, key)
+		} else {
+			body, err = s.Store.Get(ctx, key)
+		}
 		return err
 	})
 	return body, err
