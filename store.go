@@ -108,7 +108,7 @@ func Initialize(ctx context.Context, store Store) error {
 	if err := cluster.CheckLogStores(ctx, bucket, logStores, cluster.DurabilityPolicy(store.AssumeDurable), slog.Default()); err != nil {
 		return err
 	}
-	if err := cluster.InitializeWithLogStores(ctx, bucket, logStores, identity); err != nil {
+	if err := cluster.InitializeWithLogStores(ctx, bucket, logStores, &identity); err != nil {
 		return fmt.Errorf("%s: %w", bucket.Location(), err)
 	}
 	return nil

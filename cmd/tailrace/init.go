@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -39,7 +40,7 @@ func newInitCommand() *cobra.Command {
 		if *allowsExisting {
 			existing, err := cluster.Load(ctx, store)
 			if err == nil {
-				return reportExistingCluster(command.OutOrStdout(), store.Location(), existing, identity.InitialSettings.ClusterName)
+				return reportExistingCluster(ctx, command.OutOrStdout(), store, existing, identity.InitialSettings.ClusterName)
 			} else if !errors.Is(err, cluster.ErrNotInitialized) {
 				return fmt.Errorf("%s: %w", store.Location(), err)
 			}
@@ -54,7 +55,7 @@ func newInitCommand() *cobra.Command {
 		if err := cluster.CheckStore(ctx, store, *durability, slog.Default()); err != nil {
 			return err
 		}
-		if err := cluster.InitializeWithLogStores(ctx, store, logStores, identity); err != nil {
+		if err := cluster.InitializeWithLogStores(ctx, store, logStores, &identity); err != nil {
 			return fmt.Errorf("%s: %w", store.Location(), err)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Initialised cluster %x at %s\n", identity.ClusterID, store.Location())
@@ -64,11 +65,21 @@ func newInitCommand() *cobra.Command {
 }
 
 // reportExistingCluster compares the names, so that a mistyped --store does not select another cluster.
-func reportExistingCluster(output io.Writer, location objectstore.Location, existing cluster.Identity, expectedName string) error {
+func reportExistingCluster(ctx context.Context, output io.Writer, store objectstore.Backend, existing cluster.Identity, expectedName string) error {
+	location := store.Location()
 	if name := existing.InitialSettings.ClusterName; name != expectedName {
 		return fmt.Errorf("%s: %w: it was created with --cluster-name %q, not %q", location, cluster.ErrAlreadyInitialized, name, expectedName)
 	}
-	_, err := fmt.Fprintf(output, "Cluster %x already exists at %s\n", existing.ClusterID, location)
+	move, err := cluster.LoadMove(ctx, store)
+	if err != nil {
+		return fmt.Errorf("%s: %w", location, err)
+	}
+	text := fmt.Sprintf("Cluster %x already exists at %s\n", existing.ClusterID, location)
+	// Members follow a seal, and a failure would keep a deployment from changing their --store.
+	if move.ClusterID == existing.ClusterID {
+		text += fmt.Sprintf("It has moved to %q, or is about to. Change --store before you delete this prefix, or this command creates another cluster in it.\n", move.TargetURL)
+	}
+	_, err = io.WriteString(output, text)
 	return err
 }
 

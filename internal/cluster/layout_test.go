@@ -25,8 +25,8 @@ func openBuckets(t *testing.T) (server *teststore.Server, stores []objectstore.B
 
 func TestSeparateLogHasVersionThatOlderReleasesRefuse(t *testing.T) {
 	_, stores := openBuckets(t)
-	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], generateIdentity(t)))
-	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[3], nil, generateIdentity(t)))
+	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], new(generateIdentity(t))))
+	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[3], nil, new(generateIdentity(t))))
 	for index, expected := range []string{`"format_version": 2`, `"format_version":2`, `"format_version":2`, `"format_version": 1`} {
 		assert.Contains(t, string(testassert.RequireOK(stores[index].Get(t.Context(), cluster.IdentityKey))(t)), expected)
 	}
@@ -57,7 +57,7 @@ func TestUnusableLogStoresGetNoMarker(t *testing.T) {
 func TestReplacementAndRotationKeepEachOthersChange(t *testing.T) {
 	_, stores := openBuckets(t)
 	identity := generateIdentity(t)
-	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], identity))
+	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], &identity))
 	expected := testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t).Log
 	assert.Equal(t, expected, testassert.RequireOK(cluster.CreateLogLayout(t.Context(), stores[0], stores[1:3], identity.ClusterID))(t))
 	_, err := cluster.CreateLogLayout(t.Context(), stores[0], stores[1:3], identity.ClusterID+1)
@@ -85,7 +85,7 @@ func TestEarlierIncarnationCannotChangeIdentity(t *testing.T) {
 	_, stores := openBuckets(t)
 	identity := generateIdentity(t)
 	identity.Origin = cluster.Origin{MoveID: 2, SealPosition: 9, TargetURL: stores[0].Location().String()}
-	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], identity))
+	require.NoError(t, cluster.InitializeWithLogStores(t.Context(), stores[0], stores[1:3], &identity))
 	earlier := testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t)
 	earlier.Origin = cluster.Origin{}
 	assert.ErrorContains(t, cluster.ReplacePeerCA(t.Context(), stores[0], earlier.GetIncarnation(), cluster.RequireCondition), "has moved back")

@@ -34,16 +34,3 @@ type zonalError struct{}
 func (zonalError) Error() string { return "can lose acknowledged writes" }
 
 func (zonalError) Unwrap() error { return objectstore.ErrNotDurable }
-
-// InitializeWithLogStores is Initialize for a cluster whose log is in logStores, unless that is empty.
-func InitializeWithLogStores(ctx context.Context, store objectstore.Backend, logStores []objectstore.Backend, identity Identity) (err error) {
-	if len(logStores) > 0 {
-		if err := CheckVacant(ctx, store); err != nil { // Otherwise the markers would remain.
-			return err
-		}
-	}
-	if identity.Log, err = CreateLogLayout(ctx, store, logStores, identity.ClusterID); err != nil {
-		return err
-	}
-	return Initialize(ctx, store, identity)
-}

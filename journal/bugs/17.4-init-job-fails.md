@@ -6,6 +6,6 @@ Status: fixed. Found by an independent model's check of 0.4. No pod was run.
 
 **Fix.** The job passes `init --allow-existing`, which accepts a cluster that was created with the same name. It has four attempts. On Google Cloud, the first token request is also repeated for 10 s after status 429 or 5xx.
 
-**Limit.** While `init.store` is set, such a tool recreates a deleted cluster, and replaces the hook's service account at each sync. With log stores, [a retry can fail](26.5-failed-init-leaves-markers.md).
+**Limit.** While `init.store` is set, such a tool recreates a deleted cluster, and replaces the hook's service account at each sync.
 
 **Tests.** `TestInitAllowsOnlyExistingClusterOfSameName`, `TestChartInstallsAndItsContainersServe` and `TestOnlyTransientFailuresOfFirstTokenAreRetried`. Cases `reports/chart-second-sync` and `clouds/late-token-fails-init`.
