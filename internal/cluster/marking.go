@@ -120,7 +120,7 @@ func ReplaceLogStores(ctx context.Context, store objectstore.Backend, identity I
 func checkUnmoved(ctx context.Context, store objectstore.Store, identity Identity) error {
 	move, err := LoadMove(ctx, store)
 	if err == nil && move.ClusterID == identity.ClusterID {
-		return fmt.Errorf("the cluster has moved to %q, or is about to (once `tailrace move` has finished, use that as --store)", move.TargetURL)
+		return fmt.Errorf("the cluster has moved to %q, or is about to (once `tailrace move` has finished, use that as --store; %s)", move.TargetURL, AbandonedMoveAdvice)
 	}
 	return err
 }

@@ -14,6 +14,9 @@ import (
 // MoveKey is the key of the create-only object that selects the one move that may seal the log of a prefix.
 const MoveKey = "move.json"
 
+// AbandonedMoveAdvice says when MoveKey may be deleted. Until then, a command may still seal the log.
+const AbandonedMoveAdvice = "if the target is lost, no move runs and `tailrace status` shows no seal, delete the source's " + MoveKey
+
 const moveFormatVersion = 1
 
 var (

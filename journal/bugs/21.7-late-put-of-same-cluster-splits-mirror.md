@@ -6,6 +6,7 @@ Status: fixed. Found by an independent model's check of the fix of [12.5](12.5-s
 
 **Cause.** A reader recognised a stray only by its cluster ID.
 
-**Fix.** It also compares the header that its probe of the head returns. The stray still passes if the head has not answered that probe.
+**Fix.** It also compares the header that its probe of the head returns. The stray still passes if the head has not answered that probe, because waiting for it would let a failing head delay every read.
+Since the fix of [12.20](12.20-late-seal-after-move-back.md), a move back leaves no position vacant that such a PUT can have, unless its source was full.
 
 **Tests.** `TestStrayInTailIsDecidedOnlyIfNoFailoverCanChangeIt` in `internal/log/logstore/mirror`.

@@ -1,8 +1,12 @@
 package operations_test
 
 import (
+	"bytes"
+	"errors"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -13,6 +17,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -125,19 +130,63 @@ func TestMoveThatThePreviousReleaseSealedFinishes(t *testing.T) {
 	f.restartMember(targetURL)
 }
 
+// sendLateSeals repeats the PUTs of seals, as if each had been delayed.
+func (f *moveFixture) sendLateSeals(storeURL string, seals map[string][]byte) {
+	store := f.store.Open(f.t, storeURL)
+	for key, seal := range seals {
+		if err := store.Create(f.t.Context(), key, seal); !errors.Is(err, objectstore.ErrExists) {
+			require.NoError(f.t, err)
+		}
+	}
+}
+
+// readSeals returns the seals in the log at storeURL by their keys.
+func (f *moveFixture) readSeals(storeURL string) map[string][]byte {
+	store, seals := f.store.Open(f.t, storeURL), map[string][]byte{}
+	for _, key := range f.listKeys(storeURL, logformat.KeyPrefix) {
+		if body := testassert.RequireOK(store.Get(f.t.Context(), key))(f.t); bytes.Contains(body, []byte(targetURL)) {
+			seals[key] = body
+		}
+	}
+	require.NotEmpty(f.t, seals)
+	return seals
+}
+
 func TestLateSealLeavesClusterThatHasMovedBack(t *testing.T) {
+	for name, logURLs := range map[string][]string{"one bucket": {sourceURL}, "mirror": {logURLA, logURLB}} {
+		t.Run(name, func(t *testing.T) {
+			var flags []string
+			if len(logURLs) > 1 {
+				flags = []string{formatLogFlag(logURLs...)}
+			}
+			f := startMoveFixture(t, flags...)
+			// The member applies the empty entries of the second move while it runs.
+			f.requireSuccess(formatMove(sourceURL, targetURL)...)
+			seals := f.readSeals(logURLs[0])
+			testassert.WaitUntil(t, "the member has followed", func() bool { return strings.Contains(f.member.ReadLog(), "the cluster has moved") })
+			f.deletePrefixes(sourceURL, logURLA, logURLB)
+			f.requireSuccess(formatMove(targetURL, sourceURL, flags...)...)
+			for _, logURL := range logURLs {
+				f.sendLateSeals(logURL, seals)
+			}
+			f.restartMember(sourceURL)
+			f.putKeys(logformat.ClaimWindow, "value")
+			f.requireSuccess("verify", "--work-dir", t.TempDir())
+		})
+	}
+}
+
+func TestSealThatReachesTargetOfMoveBackFailsItBeforeItsOwnSeal(t *testing.T) {
 	f := startMoveFixture(t)
 	f.member.Kill()
 	f.requireSuccess(formatMove(sourceURL, targetURL)...)
-	firstMove := testassert.RequireOK(cluster.LoadMove(t.Context(), f.store.Open(t, sourceURL)))(t)
+	seals := f.readSeals(sourceURL)
+	lastKey := slices.Max(slices.Collect(maps.Keys(seals)))
 	f.deletePrefixes(sourceURL)
-	f.requireSuccess(formatMove(targetURL, sourceURL)...)
-	f.createSeal(firstMove)
-	f.member.Start()
-	isFollowing := func() bool { return strings.Contains(f.member.ReadLog(), "following the cluster") }
-	testassert.WaitUntil(t, "the member serves or follows the seal", func() bool { return isFollowing() || f.member.IsReady() })
-	assert.False(knownbug.ExpectFailure(t, "12.20"), isFollowing())
-	f.member.Kill()
+	require.Contains(t, f.requireFailure(formatMove(targetURL, sourceURL, f.denyPuts(sourceURL, "move-layout.json"))...), "move-layout.json")
+	f.sendLateSeals(sourceURL, map[string][]byte{lastKey: seals[lastKey]})
+	assert.Contains(t, f.requireFailure(formatMove(targetURL, sourceURL)...), lastKey+" of the target differs")
+	f.restartMember(targetURL)
 }
 
 func TestMoveBetweenServersUnderOneURL(t *testing.T) {

@@ -42,6 +42,17 @@ func (s *Store) CreateSeal(ctx context.Context, move cluster.Move, position uint
 	return s.ReadEntry(ctx, position)
 }
 
+// CreateEmptyEntry returns nil once position is occupied, or objectstore.ErrFull. The log must be committed
+// through committedPosition, which is at most logformat.ClaimWindow below position.
+func (s *Store) CreateEmptyEntry(ctx context.Context, position, committedPosition uint64) error {
+	if err := objectstore.CheckClock(s.bucket.Clock); err != nil {
+		return err
+	}
+	entry := logformat.Entry{Position: position, Timestamp: s.bucket.Clock.EstimateTime().UnixMilli(), Predecessor: logformat.Predecessor{Position: committedPosition}}
+	_, err := s.getGuardedBucket(s.bucket.Timeout).CreateUnlessFull(ctx, logformat.FormatKey(position), logformat.EncodeEntry(entry, s.clusterID))
+	return err
+}
+
 // FindSeal returns the position of the lowest seal of move, or 0. While a lower position is vacant, that may yet take a seal too.
 func (s *Store) FindSeal(ctx context.Context, move cluster.Move) (uint64, error) {
 	var lastObjects []ObjectInfo

@@ -47,12 +47,16 @@ type logCopier struct {
 	hasDeletedReserve bool
 }
 
+func (c *logCopier) getFirstPosition() uint64 {
+	if c.source.Identity.IsSeeded {
+		return c.source.Identity.GetFirstPosition() + 1 // The seed's own position has no entry.
+	}
+	return c.source.Identity.GetFirstPosition()
+}
+
 // skipCopied advances nextPosition past the work of an earlier command.
 func (c *logCopier) skipCopied(ctx context.Context) error {
-	c.nextPosition = c.source.Identity.GetFirstPosition()
-	if c.source.Identity.IsSeeded {
-		c.nextPosition++ // The seed's own position has no entry.
-	}
+	c.nextPosition = c.getFirstPosition()
 	// From the start of a long log, the listings below take minutes. They are needed until the seal, because an operator may have begun to delete the target.
 	if c.source.SealPosition != 0 {
 		c.nextPosition, c.nextSegment = max(c.nextPosition, c.source.Move.MinSealPosition), c.source.Move.CopiedSegmentCount

@@ -122,8 +122,8 @@ func (p *Plan) loadOutcome(ctx context.Context) error {
 	case errors.Is(err, cluster.ErrAwaitingMove):
 		return nil
 	case errors.Is(err, cluster.ErrNotMoveTarget) && p.Source.SealPosition == 0:
-		return fmt.Errorf("an earlier move of %s has selected %q, but with these settings that %w (correct the endpoint; "+
-			"if the target is lost, no move runs and `tailrace status` shows no seal, delete the source's %s)", p.config.Source.Location(), move.TargetURL, err, cluster.MoveKey)
+		return fmt.Errorf("an earlier move of %s has selected %q, but with these settings that %w (correct the endpoint; %s)",
+			p.config.Source.Location(), move.TargetURL, err, cluster.AbandonedMoveAdvice)
 	case errors.Is(err, cluster.ErrNotMoveTarget):
 		// The real target may have taken writes, so a second copy would fork the cluster.
 		return fmt.Errorf("%s has already moved to %q, but with these settings that %w (correct the endpoint; if the target is lost, use `tailrace restore --from`)",
@@ -255,7 +255,10 @@ func (p *Plan) copyCluster(ctx context.Context, target retry.Store, reservation 
 			if err := resumeCopy(ctx); err != nil {
 				return err
 			}
-			if err := p.copyInRounds(ctx, log, checkpoints); err != nil {
+			if err := p.copyAndConfirm(ctx, log, checkpoints); err != nil {
+				return err
+			}
+			if err := log.fillOriginWindow(ctx); err != nil {
 				return err
 			}
 			move, err = p.decideMove(ctx, reservation, cluster.Move{
@@ -353,6 +356,11 @@ func (p *Plan) cutOver(ctx context.Context, move cluster.Move, reservation clust
 	p.sealedAt = time.Now()
 	if err := log.sealAndCopy(ctx, move); err != nil {
 		return identity, err
+	}
+	if p.Source.SealPosition != 0 { // The seal may be that of release 0.4.
+		if err := log.compareOriginWindow(ctx); err != nil {
+			return identity, err
+		}
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {

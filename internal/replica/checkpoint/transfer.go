@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -175,6 +176,34 @@ func (t *Transfer) CopyCheckpoints(ctx context.Context) (isRestorable bool, err 
 		return false, err
 	}
 	return isRestorable, t.updateListing(ctx, FormatVerifiedKey, inTarget.verified, inSource.verified, nil)
+}
+
+// FindDeletedKey returns the key of a chunk or a manifest that counts as copied and that the target lacks, or "".
+func (t *Transfer) FindDeletedKey(ctx context.Context) (string, error) {
+	unlisted := maps.Clone(t.checksums)
+	for id, isIntact := range t.isIntact {
+		if isIntact {
+			unlisted[formatManifestKey(id)] = 0
+		}
+	}
+	if err := t.target.store.Scan(ctx, dataPrefix, "", func(object objectstore.ObjectInfo) bool {
+		delete(unlisted, object.Key)
+		return true
+	}); err != nil {
+		return "", err
+	}
+	// A faulty listing can omit keys.
+	for _, key := range slices.Sorted(maps.Keys(unlisted)) {
+		if err := t.target.store.DoRead(ctx, key, func(ctx context.Context) error {
+			_, err := t.target.store.Store.GetPrefix(ctx, key, 1)
+			return err
+		}); errors.Is(err, objectstore.ErrNotFound) {
+			return key, nil
+		} else if err != nil {
+			return "", err
+		}
+	}
+	return "", nil
 }
 
 // getWriter returns the target's store with a timeout for byteCount. After the seal, each lost response pauses the cluster for a part of it.
