@@ -71,6 +71,14 @@ func TestReplacementAndRotationKeepEachOthersChange(t *testing.T) {
 	assert.Equal(t, expected, testassert.RequireOK(cluster.Load(t.Context(), stores[0]))(t).Log)
 }
 
+func TestRotationFailsOnceAMoveIsDecided(t *testing.T) {
+	_, stores := openBuckets(t)
+	identity := generateIdentity(t)
+	require.NoError(t, cluster.Initialize(t.Context(), stores[0], identity))
+	testassert.RequireOK(cluster.DecideMove(t.Context(), stores[0], cluster.Move{ID: 1, ClusterID: identity.ClusterID, TargetURL: "s3://target"}))(t)
+	assert.ErrorContains(t, cluster.ReplacePeerCA(t.Context(), stores[0], identity.GetIncarnation(), cluster.RequireCondition), `has moved to "s3://target"`)
+}
+
 func FuzzDecodeLogLayout(f *testing.F) {
 	f.Add([]byte(`{"cluster_id":"7","log":{"store":"s3://a","head":"s3://b","initial_chain":{"head":{"url":"s3://b","id":"1"}}}}`))
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -77,7 +77,7 @@ func ReplaceLogStores(ctx context.Context, store objectstore.Backend, identity I
 	if !identity.Log.IsSeparate() {
 		return errors.New("the cluster keeps its log in --store (run `tailrace move` with --log-store to give it log stores)")
 	}
-	if err := errors.Join(identity.Log.CheckStoreURL(store.Location()), checkLogLocations(store, logStores), checkUnmoved(ctx, store, identity)); err != nil {
+	if err := errors.Join(identity.Log.CheckStoreURL(store.Location()), checkLogLocations(store, logStores), checkUnmoved(ctx, store, identity.ClusterID)); err != nil {
 		return err
 	}
 	for _, logStore := range logStores {
@@ -106,23 +106,11 @@ func ReplaceLogStores(ctx context.Context, store objectstore.Backend, identity I
 	if buckets[0].ID == buckets[1].ID {
 		return newSharedBucketError(logStores[0].Location(), logStores[1].Location())
 	}
-	if err := updateIdentity(ctx, store, identity.GetIncarnation(), policy, func(identity *Identity) {
+	return updateIdentity(ctx, store, identity.GetIncarnation(), policy, func(identity *Identity) {
 		if layout := &identity.Log; layout.HeadURL != buckets[0].URL || layout.TailURL != buckets[1].URL {
 			layout.HeadURL, layout.TailURL, layout.Generation = buckets[0].URL, buckets[1].URL, layout.Generation+1
 		}
-	}); err != nil {
-		return err
-	}
-	return checkUnmoved(ctx, store, identity)
-}
-
-// checkUnmoved fails if a move away from store is decided, whose target has log stores of its own.
-func checkUnmoved(ctx context.Context, store objectstore.Store, identity Identity) error {
-	move, err := LoadMove(ctx, store)
-	if err == nil && move.ClusterID == identity.ClusterID {
-		return fmt.Errorf("the cluster has moved to %q, or is about to (once `tailrace move` has finished, use that as --store; %s)", move.TargetURL, AbandonedMoveAdvice)
-	}
-	return err
+	})
 }
 
 func hasOnlyMarker(ctx context.Context, logStore objectstore.Store) (bool, error) {

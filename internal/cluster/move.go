@@ -72,6 +72,15 @@ func LoadMove(ctx context.Context, store objectstore.Store) (Move, error) {
 	return object.Move, nil
 }
 
+// checkUnmoved fails if a move away from store is decided.
+func checkUnmoved(ctx context.Context, store objectstore.Store, clusterID uint64) error {
+	move, err := LoadMove(ctx, store)
+	if err == nil && move.ClusterID == clusterID {
+		return fmt.Errorf("the cluster has moved to %q, or is about to (once `tailrace move` has finished, use that as --store; %s)", move.TargetURL, AbandonedMoveAdvice)
+	}
+	return err
+}
+
 // DecideMove proposes a move away from source, and returns the one that has won.
 func DecideMove(ctx context.Context, source objectstore.Store, proposal Move) (Move, error) {
 	body, err := json.Marshal(moveObject{moveFormatVersion, proposal})

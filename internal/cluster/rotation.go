@@ -33,6 +33,7 @@ func ReplacePeerCA(ctx context.Context, store objectstore.Backend, incarnation I
 }
 
 // updateIdentity may call update several times, each on the stored identity.
+// It fails if a move is decided by its end, because that move may have read the earlier identity.
 func updateIdentity(ctx context.Context, store objectstore.Backend, incarnation Incarnation, policy OverwritePolicy, update func(*Identity)) error {
 	if policy == RequireCondition {
 		if err := selftest.CheckReplace(ctx, store); err != nil {
@@ -40,7 +41,7 @@ func updateIdentity(ctx context.Context, store objectstore.Backend, incarnation 
 		}
 	}
 	// Each attempt reads the identity again, because the prefix may have been given to another cluster during an outage.
-	return retry.DoBounded(ctx, func(ctx context.Context) error {
+	err := retry.DoBounded(ctx, func(ctx context.Context) error {
 		oldBody, version, err := store.GetWithVersion(ctx, IdentityKey)
 		if err != nil {
 			return err
@@ -65,6 +66,10 @@ func updateIdentity(ctx context.Context, store objectstore.Backend, incarnation 
 			return fmt.Errorf("%w: %w", selftest.ErrNoConditionalReplace, refusal)
 		}
 	})
+	if err != nil {
+		return err
+	}
+	return checkUnmoved(ctx, store, incarnation.ClusterID)
 }
 
 func encodeUpdate(body []byte, incarnation Incarnation, update func(*Identity)) ([]byte, error) {
