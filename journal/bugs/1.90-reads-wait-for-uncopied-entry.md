@@ -25,6 +25,7 @@ The probe is now skipped only for unanswered checks, and not for unanswered writ
 
 The second cause stays. An entry that only the head has may also be an acknowledged one that the tail has lost, and taking its position for vacant gave stale reads ([10.25](../mirrored-log.md#the-read-barrier)).
 Naming the head as the survivor would let reads continue, but would end the mirror for a fault of both stores.
+If only the tail then accepted writes again, the cluster would stay down ([11.16](11.16-survivor-fails-before-return.md)), which is worse.
 
 ## Cost
 
