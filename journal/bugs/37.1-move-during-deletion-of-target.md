@@ -6,7 +6,7 @@ Status: fixed for a deletion that has reached a copy before the decision. Found 
 
 **Cause.** The command listed the target only at its start.
 
-**Fix.** Once the copy has caught up, the command lists the target's chunks and each copy of the log again. It fails before its decision if one is gone. If that took over a second, further rounds follow.
+**Fix.** Once the copy has caught up, the command lists the target's chunks and each copy of the log again. It fails before its decision if one is gone. If that took long, further rounds follow.
 
 **Cost.** One more listing of the target, while the cluster serves.
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,21 +16,14 @@ import (
 // An operator who gives up a move may have begun to delete its target. Such a deletion can take
 // long to reach the reservation, and meanwhile removes objects that this command counts as copied.
 
-// copyAndConfirm is copyInRounds, after which the target must still have the copies.
-func (p *Plan) copyAndConfirm(ctx context.Context, log *logCopier, checkpoints *checkpoint.Transfer) error {
-	if err := p.copyInRounds(ctx, log, checkpoints); err != nil {
-		return err
-	}
-	startTime := time.Now()
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return newDeletionError(checkpoints.FindDeletedKey(groupContext)) })
+// confirmCopies returns nil if the target still has everything that counts as copied.
+func confirmCopies(ctx context.Context, log *logCopier, checkpoints *checkpoint.Transfer) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return newDeletionError(checkpoints.FindDeletedKey(ctx)) })
 	for _, targetLog := range log.targetLogs {
-		group.Go(func() error { return newDeletionError(log.findDeletedKey(groupContext, targetLog)) })
+		group.Go(func() error { return newDeletionError(log.findDeletedKey(ctx, targetLog)) })
 	}
-	if err := group.Wait(); err != nil || time.Since(startTime) < shortRoundDuration/2 {
-		return err
-	}
-	return p.copyInRounds(ctx, log, checkpoints)
+	return group.Wait()
 }
 
 func newDeletionError(key string, err error) error {

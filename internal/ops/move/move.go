@@ -268,7 +268,7 @@ func (p *Plan) copyCluster(ctx context.Context, target retry.Store, reservation 
 			if err := resumeCopy(ctx); err != nil {
 				return err
 			}
-			if err := p.copyAndConfirm(ctx, log, checkpoints); err != nil {
+			if err := p.copyInRounds(ctx, log, checkpoints); err != nil {
 				return err
 			}
 			if err := log.fillOriginWindow(ctx); err != nil {

@@ -31,7 +31,7 @@ const (
 // copyInRounds returns once the target lacks only what the cluster has written in the last moments.
 func (p *Plan) copyInRounds(ctx context.Context, log *logCopier, checkpoints *checkpoint.Transfer) error {
 	var urgency retry.Urgency
-	previousDuration, acceptedDuration := time.Duration(0), shortRoundDuration
+	previousDuration, acceptedDuration, isConfirmed := time.Duration(0), shortRoundDuration, false
 	ctx = retry.WithUrgency(ctx, &urgency)
 	for roundCount, unrestorableCount := 1, 0; ; roundCount++ {
 		startTime, startObjectCount, startBytes := time.Now(), p.progress.objectCount.Load(), p.progress.byteCount.Load()
@@ -59,7 +59,14 @@ func (p *Plan) copyInRounds(ctx context.Context, log *logCopier, checkpoints *ch
 		case unrestorableCount == maxUnrestorableRounds:
 			return fmt.Errorf("no verified checkpoint could be copied in %d rounds, so the cluster replaces them faster than this host copies, or %w", unrestorableCount, errDamagedSource)
 		case isRestorable && (duration <= acceptedDuration || isSmall):
-			return nil
+			if isConfirmed {
+				return nil
+			}
+			// After long listings, the target lacks too much again.
+			if err := confirmCopies(ctx, log, checkpoints); err != nil || time.Since(startTime)-duration <= acceptedDuration/2 {
+				return err
+			}
+			isConfirmed = true
 		case roundCount%slowRoundWarningPeriod == 0:
 			p.config.Logger.Warn("the copy has not caught up with the cluster (run the command closer to the stores, or reduce the writes)",
 				"round_count", roundCount, "round_duration", duration.Round(time.Millisecond))
