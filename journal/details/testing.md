@@ -33,7 +33,7 @@ function of its seed and of the source code.
 go test ./internal/testing/simulation                                      # 189 fixed seeds
 go run ./internal/testing/simulation/simulate -first-seed 1 -seeds 10000   # all cores; prints how often each rare branch ran
 go run ./internal/testing/simulation/simulate -first-seed 75 -trace        # replays one seed, with every request and answer
-go run ./internal/testing/simulation/simulate -mistake "deleted entry"     # only the seeds that end with this mistake
+go run ./internal/testing/simulation/simulate -scenario "deleted entry"    # only the seeds that end with this mistake
 go run ./internal/testing/simulation/simulate -seeds 1000 -check-replay    # requires each seed to repeat exactly
 ```
 

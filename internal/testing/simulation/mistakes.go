@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
 // These restate how soon docs/guarantees.md says that a breach is noticed.
@@ -34,7 +36,7 @@ type mistake struct {
 	run  func(w *simulatedCluster, ctx context.Context)
 }
 
-func (m mistake) String() string { return m.name }
+func (m mistake) String() string { return cmp.Or(m.name, "none") }
 
 func listMistakes() []mistake {
 	return []mistake{
@@ -116,6 +118,15 @@ func (w *simulatedCluster) removeEntries(firstPosition, lastPosition uint64) {
 			w.bucket.Remove(logformat.FormatKey(position))
 		}
 	}
+}
+
+// drawSlowNotFound often delays the 404 for a deleted entry, so that a survey ends between the request and its response.
+func (w *simulatedCluster) drawSlowNotFound(operation simstore.Operation, key string) *simstore.Outcome {
+	position, isEntry := logformat.ParseKey(key)
+	if operation != simstore.OperationGet || !isEntry || !w.oracle.lostPositions[position] || !w.DrawChance(0.25) {
+		return nil
+	}
+	return &simstore.Outcome{ResponseDelay: w.DrawDuration(0, 16*w.scenario.MedianLatency)}
 }
 
 // deleteEntries lets one member fall behind, and deletes one or all of the

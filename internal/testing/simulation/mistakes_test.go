@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ func TestEachMistakeMakesItsGuardFire(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed, seedCount, guardCount := uint64(fixedSeedCount+1), 0, 0; seedCount < minSeedCount || guardCount == 0; seed++ {
-				if simulation.GetMistakeName(seed) != name {
+				if !strings.Contains(simulation.DescribeScenario(seed), "Mistake:"+name) {
 					continue
 				}
 				require.Less(t, seedCount, maxSeedCount, "no guard has fired")

@@ -55,8 +55,9 @@ type process struct {
 	lastContact           storeContact
 	hasFoundContradiction bool
 	// pinKeys are those of all pins that the process has requested.
-	pinKeys        []string
-	recentMessages []receivedMessage
+	pinKeys []string
+	// earlierMessages are the recentMessages of the member's previous process.
+	recentMessages, earlierMessages []receivedMessage
 	// peerCount other members are known to the log.
 	peerCount int
 }
@@ -160,13 +161,14 @@ func (p *process) chooseOutcome(operation simstore.Operation, key string, budget
 	if writeOutcome != nil && operation != simstore.OperationGet && operation != simstore.OperationList {
 		return writeOutcome
 	}
-	return w.drawTruncationFault(operation, key)
+	return cmp.Or(w.drawSlowNotFound(operation, key), w.drawTruncationFault(operation, key))
 }
 
 // Send implements log.Transport.
 func (p *process) Send(memberID uint64, message []byte) {
 	if !p.isCrashed.Load() {
 		p.endpoint.Send(memberID, message)
+		p.replayAnswer(memberID)
 	}
 }
 

@@ -18,6 +18,7 @@ const (
 	stoppedClockRate     = 0.01
 	replayedMessageCount = 64
 	maxReplayDelay       = 4 * time.Second
+	replayedAnswerRate   = 0.5
 )
 
 // addBusyReaders makes every member spend its share of the GET budget, which is
@@ -128,11 +129,28 @@ func (p *process) recordMessage(senderID uint64, data []byte) {
 
 // replayMessages delivers late duplicates of the last messages of previous to its successor p.
 func (p *process) replayMessages(previous *process) {
+	p.earlierMessages = previous.recentMessages
 	for _, message := range previous.recentMessages {
-		p.simulatedCluster.AfterFunc(p.simulatedCluster.DrawDuration(0, maxReplayDelay), func() {
-			if !p.isCrashed.Load() && p.generation != nil {
-				p.generation.Log().Receive(message.senderID, message.data)
-			}
-		})
+		p.scheduleReplay(message, p.simulatedCluster.DrawDuration(0, maxReplayDelay))
 	}
+}
+
+// replayAnswer follows a message of p to receiverID. While the faults last, it sometimes answers
+// at once with a message that the previous process got from that member.
+func (p *process) replayAnswer(receiverID uint64) {
+	w := p.simulatedCluster
+	if len(p.earlierMessages) == 0 || w.Now() >= w.scenario.Duration || !w.DrawChance(replayedAnswerRate) {
+		return
+	}
+	if message := chooseOne(w.Random, p.earlierMessages...); message.senderID == receiverID {
+		p.scheduleReplay(message, 0)
+	}
+}
+
+func (p *process) scheduleReplay(message receivedMessage, delay time.Duration) {
+	p.simulatedCluster.AfterFunc(delay, func() {
+		if !p.isCrashed.Load() && p.generation != nil {
+			p.generation.Log().Receive(message.senderID, message.data)
+		}
+	})
 }

@@ -4,7 +4,6 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -62,11 +61,11 @@ func RunSeed(seed uint64, trace io.Writer) Result {
 	return Result{Err: err, Digest: w.recorder.digest.Sum64(), Counts: w.recorder.copyCounts(), SimulatedTime: simulation.Now()}
 }
 
-// GetMistakeName returns the name of the operator's mistake in seed, or "none".
-func GetMistakeName(seed uint64) string {
+// DescribeScenario returns the configuration of seed, as in the first line of its trace.
+func DescribeScenario(seed uint64) string {
 	simulation := simscheduler.New(seed)
 	defer simulation.Close()
-	return cmp.Or(drawScenario(seed, simulation.Random).Mistake.name, "none")
+	return fmt.Sprintf("%+v", drawScenario(seed, simulation.Random))
 }
 
 // RunSeedTwice also fails if a second run, with tracing, differs from the first.

@@ -40,25 +40,28 @@ func (b bug) getFirstSeed() uint64 {
 	return 1
 }
 
-// requiredMistakes selects the seeds for the bugs that only an operator's mistake reveals.
-var requiredMistakes = map[string]string{
-	"claim-before-survey":                   "entr",
-	"probe-before-survey":                   "entr",
-	"missing-entry-counts-as-tail":          "copy",
-	"trust-tail-after-pause":                "expired entries",
-	"ignore-later-entries":                  "copy",
-	"ignore-member-records":                 "copy",
-	"skip-periodic-self-test":               "create-only",
-	"ignore-second-winner":                  "create-only",
-	"skip-identity-proof":                   "deleted prefix",
-	"prove-batches-before-identity-read":    "deleted prefix",
-	"acknowledge-without-identity-coverage": "deleted prefix",
-	"skip-identity-check-before-upgrade":    "deleted prefix",
+// requiredScenarios selects the seeds for the bugs that only certain faults or an operator's mistake reveal. See simulation.DescribeScenario.
+var requiredScenarios = map[string]string{
+	"claim-before-survey":                   "Mistake:.*entr",
+	"probe-before-survey":                   "Mistake:.*entr",
+	"missing-entry-counts-as-tail":          "Mistake:incomplete copy",
+	"trust-tail-after-pause":                "Mistake:expired entries",
+	"ignore-later-entries":                  "Mistake:incomplete copy",
+	"ignore-member-records":                 "Mistake:incomplete copy",
+	"skip-periodic-self-test":               "Mistake:ignored create-only",
+	"ignore-second-winner":                  "Mistake:ignored create-only",
+	"skip-identity-proof":                   "Mistake:deleted prefix",
+	"prove-batches-before-identity-read":    "Mistake:deleted prefix",
+	"acknowledge-without-identity-coverage": "Mistake:deleted prefix",
+	"skip-identity-check-before-upgrade":    "Mistake:deleted prefix",
+	"shared-proof-for-other-incarnation":    "HasBusyReaders:true.*(crash|power loss|wipe|clean stop)",
+	"report-full-ttl-after-slow-renewal":    "pause during a grant",
+	"evict-responses-by-date":               "store date jump",
 	// After a mistake, addBlindTrust alone would fail.
-	"skip-retirement-check-after-pin":         "none",
-	"use-unconfirmed-pin":                     "none",
-	"delete-pinned-segment":                   "none",
-	"release-pins-recorded-in-data-directory": "none",
+	"skip-retirement-check-after-pin":         "Mistake:none",
+	"use-unconfirmed-pin":                     "Mistake:none",
+	"delete-pinned-segment":                   "Mistake:none",
+	"release-pins-recorded-in-data-directory": "Mistake:none",
 }
 
 var bugs = slices.Concat(orderingBugs, readBugs, integrityBugs, truncationBugs, applyBugs, dateBugs, leaseBugs, downloadBugs, flowBugs, mirrorBugs)

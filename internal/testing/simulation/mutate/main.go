@@ -90,7 +90,7 @@ func detectBug(injected bug, seedCount, workerCount int) (string, error) {
 
 // findViolation runs seeds until maxFailures have failed, and requires one of them to show injected.
 func findViolation(overlayPath string, injected bug, seedCount, workerCount, maxFailures int) (string, error) {
-	output, err := exec.Command("go", "run", "-overlay", overlayPath, simulatePackage, "-mistake="+requiredMistakes[injected.name],
+	output, err := exec.Command("go", "run", "-overlay", overlayPath, simulatePackage, "-scenario="+requiredScenarios[injected.name],
 		fmt.Sprint("-first-seed=", injected.getFirstSeed()), fmt.Sprint("-max-failures=", maxFailures), fmt.Sprint("-seeds=", seedCount), fmt.Sprint("-workers=", workerCount)).CombinedOutput()
 	if err == nil {
 		return "", fmt.Errorf("%d seeds passed", seedCount)

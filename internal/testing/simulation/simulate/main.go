@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,19 +27,19 @@ type summary struct {
 	mutex                   sync.Mutex
 	seedCount, failureCount int
 	simulatedTime           time.Duration
-	mistakeFilter           string
 	printsDigests           bool
 	counts, seedCounts      map[string]int
 }
 
 func main() {
 	firstSeed := flag.Uint64("first-seed", 1, fmt.Sprint("the first seed to run; those from ", simulation.FirstFleetSeed, " have followers, those from ", simulation.FirstCappedSeed, " capped links, and those from ", simulation.FirstDownloadSeed, " partial states"))
-	seedCount := flag.Uint64("seeds", 1000, "the number of consecutive seeds to run")
+	seedCount := flag.Uint64("seeds", 1000, "the number of seeds to run")
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run at once")
 	maxFailures := flag.Int("max-failures", 10, "stop after this many failed seeds")
 	isTracing := flag.Bool("trace", false, "run only the first seed, and print every event")
 	isReplaying := flag.Bool("check-replay", false, "run each seed twice, and require the same events")
-	mistakeFilter := flag.String("mistake", "", "skip the seeds without an operator's mistake whose name contains this text")
+	var scenarioFilter regexp.Regexp
+	flag.TextVar(&scenarioFilter, "scenario", regexp.MustCompile(""), "skip the seeds whose scenario, as in the first line of a trace, does not match this `regexp`")
 	printsDigests := flag.Bool("digests", false, "print each seed's digest of all log objects and answers, to compare two commits")
 	flag.Parse()
 	if flag.NArg() > 0 || *workerCount < 1 || *maxFailures < 1 || *seedCount < 1 {
@@ -51,7 +51,7 @@ func main() {
 	if *isReplaying {
 		runSeed = simulation.RunSeedTwice
 	}
-	total := &summary{mistakeFilter: *mistakeFilter, printsDigests: *printsDigests, counts: map[string]int{}, seedCounts: map[string]int{}}
+	total := &summary{printsDigests: *printsDigests, counts: map[string]int{}, seedCounts: map[string]int{}}
 	startTime := time.Now()
 	if *isTracing {
 		trace := bufio.NewWriter(os.Stdout)
@@ -59,7 +59,7 @@ func main() {
 		_ = trace.Flush() // A closed pipe ends the program by itself.
 		total.addResult(*firstSeed, result)
 	} else {
-		total.runSeeds(runSeed, *firstSeed, *seedCount, *workerCount, *maxFailures)
+		total.runSeeds(runSeed, selectSeeds(*firstSeed, *seedCount, &scenarioFilter), *workerCount, *maxFailures)
 	}
 	total.printCounts()
 	fmt.Printf("%d seeds, %d failed, %v simulated in %v\n",
@@ -69,18 +69,26 @@ func main() {
 	}
 }
 
-func (s *summary) runSeeds(runSeed func(uint64) simulation.Result, firstSeed, seedCount uint64, workerCount, maxFailures int) {
+// selectSeeds returns the first seedCount seeds from firstSeed whose scenario matches filter, or fewer if such seeds are too rare.
+func selectSeeds(firstSeed, seedCount uint64, filter *regexp.Regexp) (seeds []uint64) {
+	const maxSkippedCount = 100_000
+	for seed, skippedCount := firstSeed, 0; uint64(len(seeds)) < seedCount && skippedCount < maxSkippedCount; seed++ {
+		if skippedCount++; filter.MatchString(simulation.DescribeScenario(seed)) {
+			seeds, skippedCount = append(seeds, seed), 0
+		}
+	}
+	return seeds
+}
+
+func (s *summary) runSeeds(runSeed func(uint64) simulation.Result, seeds []uint64, workerCount, maxFailures int) {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(workerCount+1) * heapBudgetPerWorker)
 	var startedCount atomic.Uint64
 	var workers sync.WaitGroup
 	for range workerCount {
 		workers.Go(func() {
-			for index := startedCount.Add(1) - 1; index < seedCount; index = startedCount.Add(1) - 1 {
-				if !strings.Contains(simulation.GetMistakeName(firstSeed+index), s.mistakeFilter) {
-					continue
-				}
-				if s.addResult(firstSeed+index, runSeed(firstSeed+index)) >= maxFailures {
+			for index := startedCount.Add(1) - 1; index < uint64(len(seeds)); index = startedCount.Add(1) - 1 {
+				if s.addResult(seeds[index], runSeed(seeds[index])) >= maxFailures {
 					return
 				}
 			}
