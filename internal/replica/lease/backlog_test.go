@@ -3,7 +3,6 @@ package lease
 import (
 	"testing"
 	"time"
-
 )
 
 // Renewals wait in the same backlog as the member's own barriers and proposals, although earlier entries keep committing.
