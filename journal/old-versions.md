@@ -1,4 +1,4 @@
-# Serving only from feature version 4
+# Serving only at recent feature versions
 
 ## Problem
 
@@ -36,3 +36,27 @@ The cost is that a rolling upgrade from 0.1 or 0.2 must pass through 0.3.
 - With the raise to 5 among the faults, 3 of 700 simulated seeds failed, and after one correction 3 of 1,500. Both times the oracle lacked a rule: a raise during a forward
   jump of the date keeps refusing request IDs below the floor that the jump has set. Only refusals result. After a raise to 5 they last 10 minutes.
 - A converted test showed an empty member serving without a deleted entry. That member was of 0.1.2: added members inherit the cluster's first executable.
+
+## Ending version 4
+
+4.23, 1.49, 1.55, 1.60, 11.5 (no failover period for leases beside 0.3) and 11.74 (the expected failures of 1.60) existed only at version 4 or beside 0.3.
+Release 0.4 has version 5, so the same mechanism ends them and keeps the rollback: `MinServingFeatureVersion` is 5. A rolling upgrade from 0.3 passes through 0.4.
+
+Changing the constant was not enough:
+
+| Problem | Solution |
+|---|---|
+| From version 4, a `Settings` command with `ExpectedSettings` needs the root role, so a cluster with authentication would never serve | The raise is proposed as root, like the disk alarm |
+| Apply refuses the raise to 5 while a wrong date would refuse UUIDv7s for over an hour. The corrector of the date ran only on a serving member, and has no effect below version 3. | Each raise passes version 4, and the waiting member runs the corrector after such a refusal. `/readyz` names it. |
+| At version 1 or 2, the raise's own entry evicts all request IDs untracked. With the store's date far ahead of the host's, the fixtures of 0.1 then never served. | A `TimeCorrection` of 1 ms limits the untracked range to the date of the last served entry, which bounds every accepted ID whichever clock is right |
+
+For the last one, omitting the host's date from the raise would never wait. But if the store's date was the wrong one, UUIDv7s would be refused until that date.
+A member still waits if release 0.1 itself wrote entries over 80 minutes ahead of the host's clock, until the clocks agree.
+
+The wait is now downtime, which decided [6.34](bugs/6.34-reused-peer-port-blocks-raise.md) and [6.40](bugs/6.40-raise-after-date-step.md).
+
+Deleted: the API's host clock, the lease tick that was left to members of 0.3, the lease limit derived from a record of 0.2, the import's rule for disputed dates at version 4, and the variants of tests at version 4.
+The log's identity checks below version 5 and the corrector stay, because a waiting member commits the raise under those rules.
+The simulation still starts half of its clusters at version 2 or 4, but no client is served there, so it no longer reaches a `TimeCorrection`. `tests/identity` does.
+
+The simulation's oracle took the user of a command for the label of a client's call, and reported concurrent raises by root as one call applied twice.

@@ -136,7 +136,7 @@ func (m *member) serveClients(ctx, replicaCtx context.Context, g *generation, st
 	servingCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(replicaCtx, cancel)()
-	if err := g.RaiseToServingVersion(servingCtx, upgradeGuard{m, g}); err != nil {
+	if err := g.RaiseToServingVersion(servingCtx, &upgradeGuard{member: m, generation: g}); err != nil {
 		return err
 	}
 	if err := g.WaitReady(ctx); err != nil {

@@ -16,7 +16,6 @@ import (
 	"github.com/nilvane/tailrace/internal/log/peer"
 	"github.com/nilvane/tailrace/internal/replica/registry"
 	"github.com/nilvane/tailrace/internal/state/command"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simscheduler"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -91,5 +90,5 @@ func TestSilentServerOnPeerPortDoesNotBlockRaise(t *testing.T) {
 	silent := testassert.RequireOK(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer silent.Close()
 	names := listBlockersOfRaise(t, newTestIdentity(t), "https://"+silent.Addr().String())
-	assert.Empty(knownbug.ExpectFailure(t, "6.34"), names)
+	assert.Empty(t, names)
 }

@@ -1,6 +1,6 @@
 # 1.49 Identity checks exceed the GET budget in a partition
 
-Status: fixed from feature version 5
+Status: fixed from feature version 5. No member serves below feature version 5 any more ([decision](../old-versions.md#ending-version-4)).
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # 4.23 A backward step of the store's date compacts history early
 
-Status: fixed from feature version 5
+Status: fixed from feature version 5. No member serves below feature version 5 any more ([decision](../old-versions.md#ending-version-4)).
 
 ## Found by
 

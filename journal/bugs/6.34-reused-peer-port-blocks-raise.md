@@ -1,6 +1,6 @@
 # 6.34 Another process on a killed member's peer port blocked a raise
 
-Status: partly fixed; no fix is possible for the rest
+Status: fixed
 
 ## Found by
 
@@ -18,15 +18,17 @@ The fix of [6.26](6.26-raise-stops-serving-member.md) took any listener for the 
 
 The check starts a TLS handshake. A listener that answers in another protocol, or with a certificate for another name, no longer counts.
 
-One that stays silent or refuses the handshake still does, until it ends or the record is deleted after an hour. A paused or overloaded member does the same, and a raise would stop it.
+One that stayed silent or refused the handshake still did at first, because a paused or overloaded member looks the same, and the raise was the operator's to repeat.
+Since the raise to version 5 is automatic, that wait would keep a member, or a whole cluster, from serving. Now only a certificate with the member's name counts.
 
 ## Cost
 
-With a paused member, the refusal takes 2 s.
+A member of 0.3 or earlier that has written no record for 90 s and completes no handshake within 2 s is passed, and exits when it resumes. It serves nobody in that state, and nothing is lost.
+With a silent listener, the raise takes 2 s longer.
 
 ## Test
 
-`TestOtherServerOnPeerPortDoesNotBlockRaise` in `tests/identity`. `TestSilentServerOnPeerPortDoesNotBlockRaise` is an expected failure.
+`TestOtherServerOnPeerPortDoesNotBlockRaise` and `TestSilentServerOnPeerPortDoesNotBlockRaise` in `internal/member`.
 
 ## Testers' runs
 

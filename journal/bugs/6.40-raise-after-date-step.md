@@ -1,6 +1,6 @@
 # 6.40 After a step of the store's date, a raise misses a running member
 
-Status: fixed for a record that is in the bucket. Open if a member of an old release has deleted the record: an attempt refused ordinary raises and was undone
+Status: fixed, unless the member stays paused for 45 s, or the record of a killed member accounts for its pin
 
 ## Found by
 
@@ -27,18 +27,22 @@ A member that starts during the disagreement omits the others until it has read 
 
 A member of an old release that starts after a step of over an hour deletes the records of the others. If it is upgraded and the version is raised before their next heartbeat, within 30 s, the raise misses them.
 A failed attempt refused every raise for 35 s after the checking member's start. That also refused the raise at the end of an ordinary upgrade: `TestRollingUpgrade` and `TestFeatureVersionNeedsEveryLiveMember` failed. It was undone.
-Pins cannot stand in for the missing record: they name no member, and a crashed process leaves its own.
+Pins cannot stand in for the missing record: they name no member, and a crashed process leaves its own. But they can say when the wait is needed.
+If the log's last segment has more pins than there are records of members that have not stopped, the raise waits until 45 s after its first check. A running member has written its record again by then.
+An ordinary upgrade has no surplus pin, and does not wait.
 
 ## Cost
 
 A killed member of an old release blocks a raise for 90 s after the checking member first reads its last record: up to 150 s after the kill, and again after each start of the checking member while the record exists.
 It also does for up to 150 s while a wrong host clock passes its date.
 
+A member that was killed and then started with the new binary finds its own old pin, and raises after 45 s. So does any other while a crashed process's pin is in the last segment.
+
 ## Test
 
 `TestRaiseAfterDateStepNeedsRunningMember` and `TestRaiseAfterDateStepNeedsRestartedMember` in `tests/identity`.
 For a correction: `TestRaiseAfterDateCorrectionNeedsRunningMember`, and `TestRecordOfEarlierReleaseCountsUntilSeenUnchanged` in `internal/replica/registry`. For `MemberList`: `TestDateStepDoesNotShrinkAdvertisedMembers`.
-`TestRaiseNeedsMemberWhoseRecordWasDeleted` is expected to fail.
+For a deleted record: `TestRaiseNeedsMemberWhoseRecordWasDeleted` and `TestPinOfKilledProcessOnlyDelaysRaise`.
 
 The tests of 6.26 and 6.34 backdated a record in place of waiting for its expiry, and now wait 90 s as well.
 

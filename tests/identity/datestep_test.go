@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/replica/registry"
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
-	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
@@ -63,10 +60,20 @@ func TestRaiseNeedsMemberWhoseRecordWasDeleted(t *testing.T) {
 	c.Members[1].Pause() // Its next heartbeat would write the record again.
 	key := registry.FormatKey(registry.DeriveMemberID(c.Members[1].Name))
 	require.NoError(t, c.Store.Open(t, devcluster.StoreURL).Delete(t.Context(), key))
-	c.Members[0].Executable = testtool.BuildTailrace(t)
-	c.Members[0].Start()
-	testassert.WaitUntil(t, "the member raises or waits", func() bool { return strings.Contains(c.Members[0].ReadLog(), "the cluster's feature version") })
-	assert.NotContains(knownbug.ExpectFailure(t, "6.40"), c.Members[0].ReadLog(), "raised the cluster's feature version")
+	startWaitingMember(t, c.Members[0], "unknown to these members")
+	c.Members[1].Resume()
+	waitForLogLine(t, c.Members[0], `[\"member-1\"]`)
+	requireNoRaise(t, c.Members[0], c.Members[1])
+}
+
+func TestPinOfKilledProcessOnlyDelaysRaise(t *testing.T) {
+	t.Parallel()
+	member := testcluster.Start(t, testcluster.Options{MemberCount: 1, Release: testtool.FeatureVersion4Release}).Members[0]
+	putValue(t, member, "key", "value")
+	member.Kill()
+	startWaitingMember(t, member, "a process without a record")
+	member.WaitReady()
+	assert.Equal(t, "value", readValues(t, member)["key"])
 }
 
 // requireWaitAfterDateStep changes the offset of the store's date under two members of release 0.3, and upgrades one.

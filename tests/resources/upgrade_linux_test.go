@@ -28,7 +28,7 @@ func fillWithRelease02(t *testing.T, fill func(*clientv3.Client)) *testcluster.M
 	}).Members[0]
 	fill(member.NewClient())
 	member.Kill()
-	member.Executable, member.ServeFlags = testtool.BuildTailrace(t), nil
+	member.Executable, member.ServeFlags = testtool.BuildTailrace(t), []string{"--assume-old-members-stopped"}
 	return member
 }
 

@@ -29,6 +29,12 @@ const (
 
 func formatPinPrefix(segment uint64) string { return fmt.Sprintf("%s%020d/", pinPrefix, segment) }
 
+// CountPins returns the number of pins that all processes have in segment.
+func CountPins(ctx context.Context, store objectstore.Store, segment uint64) (int, error) {
+	pins, err := store.List(ctx, formatPinPrefix(segment), 0)
+	return len(pins), err
+}
+
 // PinsConfig configures Pins.
 type PinsConfig struct {
 	Scheduler scheduler.Scheduler

@@ -25,14 +25,10 @@ var integrityBugs = []bug{
 		{"log/integrity/conflict.go", "if known == 0 || named.Checksum == 0 ||", "if true ||"},
 		{"log/integrity/conflict.go", "SuspectConflict(position uint64) {", "SuspectConflict(position uint64) {\n\tif true {\n\t\treturn\n\t}"},
 	}},
-	{"skip-identity-proof", "a broken store", []substitution{{"log/integrity/confirmation.go",
-		"batches != nil && c.proofs.coversWrites(batches)", "batches != nil"}}},
 	{"prove-batches-before-identity-read", "a broken store", []substitution{{"log/identityproof.go",
 		"l.store.FetchIdentity(ctx) != nil", "ctx.Err() != nil"}}},
 	{"acknowledge-without-identity-coverage", "a broken store", []substitution{{"replica/acknowledgement.go",
 		"case isChecked || outcome.Sequence <= a.coverage.Sequence:", "case true:"}}},
-	{"skip-identity-check-before-upgrade", "a broken store", []substitution{{"replica/guards.go",
-		">= command.FeatureOriginConfirmation", ">= command.FeatureStrictApply"}}},
 	{"healthy-while-writes-stall", "a broken store", []substitution{{"replica/replica.go",
 		" && r.GetWriteStall() < unreachableTimeout", ""}}},
 
@@ -49,6 +45,4 @@ var integrityBugs = []bug{
 		"[]byte(\"second\")); {\n\tcase err == nil:", "[]byte(\"second\")); {\n\tcase !errors.Is(err, objectstore.ErrExists):"}}},
 	{"audit-ignores-truncation", falseAlarm, []substitution{{"log/logstore/audit.go",
 		"case isRetired:", "case isRetired && false:"}}},
-	{"name-predecessor-before-upgrade", "promise 2", []substitution{{"replica/guards.go",
-		">= command.FeatureBoundedApply", ">= command.FeatureDeferredDeletion"}}},
 }
