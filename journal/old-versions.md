@@ -60,3 +60,13 @@ The log's identity checks below version 5 and the corrector stay, because a wait
 The simulation still starts half of its clusters at version 2 or 4, but no client is served there, so it no longer reaches a `TimeCorrection`. `tests/identity` does.
 
 The simulation's oracle took the user of a command for the label of a client's call, and reported concurrent raises by root as one call applied twice.
+
+`TestRollingUpgradeUnderLoad` from 0.4 ran three times, with seven members, the store and the generator on four cores. No run had a wrong answer or an expired lease.
+
+| Initial version | Log | Load | Result |
+|---|---|---|---|
+| 5 | One bucket | 0.02x, 4,000 clients | Passed; write p50 83 ms |
+| 4 | Mirror | 0.02x, 4,000 clients | **Failed**; write p50 311 ms. 20 s after the upgrade began, with two members upgraded, all peer links were cut. All seven lagged by 3 s, and 28 of 140 keep-alive channels closed. |
+| 4 | Mirror | 0.005x, 200 clients | Passed, with the same fault at another step; write p50 193 ms |
+
+A shortage of processors is the likely cause of the failure, but no run on a larger machine has confirmed that.
