@@ -137,6 +137,16 @@ Each row adds a change to those above it, and is one run with the counters.
 | Retries before an urgent request pass the window too (without counters) | 1 | 5.4 | 78 |
 | During a backlog, hedges need a lag of 1 s | 0 | 1.8 | 72 |
 
+The kept build and the earlier one then ran without counters, on a shared machine at load averages of 5-70, which changed the speed of the core. These are the closed channels of each run:
+
+| TTL, s | Before | After | Granted before; after, thousands |
+|---|---|---|---|
+| 60 | 0, 373 | 0 | 250, 209; 163 |
+| 15 | 103, 1,643 | 15, 0, 2 (with counters) | 87, 82; 79, 84, 67 |
+| 10 | 7,403 | 1,997 (with counters) | 64; 47 |
+
+In the last run no first response took over 4 s. Grants had all but stopped, and the standing renewals alone exceeded the core for 10 s.
+
 **A shared repeat** needs three things. The barrier shows a revocation or a change of permissions that was acknowledged before the repeat. The renewer restarts its own timer.
 The other members count from the command, but add their failover period, so the repeat must be within that. Otherwise it gets a command, as it does if another member has since renewed the lease.
 Its TTL in the response counts from the proposal, so that promise needs no failover period. A barrier has no hedge, so a repeat also gets a command once a hedge has won on its stream.
@@ -147,6 +157,7 @@ Its TTL in the response counts from the proposal, so that promise needs no failo
 
 Costs and limits:
 
-- For 30 s after a backlog (2,048 renewals in flight for 0.5 s), a member grants some hundred leases a second at most, and about one while it lasts. That also holds if a slow store or one client causes the backlog.
+- For 30 s after a backlog (2,048 renewals in flight for 0.5 s), a member grants some hundred leases a second at most, and about one while it lasts. That does not hold if the backlog begins with a [stall of the store](bugs/33.1-store-stall-throttles-grants.md).
+  Before that exception, with the store and the clients saturating two cores, 244,000 leases took 6 minutes to grant on two others.
 - That one slot remains, so that no client can stop the grants of all others. A load that keeps granting for hours beside a lasting backlog can therefore still exceed the capacity.
 - A member that loses much of its CPU, or takes over the clients of others, can have more standing renewals than it can serve. No limit on grants prevents that.

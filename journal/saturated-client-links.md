@@ -77,4 +77,4 @@ One member sent 100 MB of old events to 200 clients over 40 Mbit/s. Each client 
 | 400 ms | 23 | 29 | 0.4 / 9.8 / 16.5 | Still there after 97 s |
 
 The mark ends within 6 s of the backlog ([13.5](bugs/13.5-dead-hosts-delay-expiry.md)). It stays, because renewals do wait that long, and would otherwise lose their leases.
-Removing it first needs renewals that pass the events on their connection and link. Why the lease outlasted the mark by over a minute was not examined.
+Removing it first needs renewals that pass the events on their connection and link. [36.1](bugs/36.1-event-backlog-delays-expiry.md) explains the 97 s, and has an attempt.

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -12,6 +13,7 @@ import (
 	wire "github.com/nilvane/tailrace/internal/base/codec"
 	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
@@ -208,11 +210,15 @@ func TestSlowFirstRenewalLimitsTheGrants(t *testing.T) {
 	waitUntil(t, func() bool { return f.server.renewals.grants.getSize() == minGrantWindow })
 }
 
-func TestGrantWindowFollowsTheFirstRenewals(t *testing.T) {
-	// The Controller does not run, so only this test moves its gate.
-	gates := testassert.RequireOK(admission.New(admission.Config{
+// newIdleController returns a Controller that does not run, so only the test moves its gates.
+func newIdleController(t *testing.T) *admission.Controller {
+	return testassert.RequireOK(admission.New(admission.Config{
 		GetIntakeLevel: func() (int64, int64) { return 0, 0 }, AreLinksCongested: func() bool { return false },
 	}))(t)
+}
+
+func TestGrantWindowFollowsTheFirstRenewals(t *testing.T) {
+	gates := newIdleController(t)
 	synctest.Test(t, func(t *testing.T) {
 		window := grantWindow{gates: gates}
 		admitGrants := func() (count int64) {
@@ -224,7 +230,7 @@ func TestGrantWindowFollowsTheFirstRenewals(t *testing.T) {
 		observeRenewal := func(delay, latency time.Duration) {
 			time.Sleep(delay)
 			window.observeFirstRenewal(0, delay, latency)
-			window.adjustSize(false)
+			window.adjustSize(false, 0)
 		}
 		observeRenewal(2*time.Second, time.Second)
 		require.EqualValues(t, 1000, admitGrants(), "a slow store alone")
@@ -241,17 +247,46 @@ func TestGrantWindowFollowsTheFirstRenewals(t *testing.T) {
 		require.EqualValues(t, 10, admitGrants())
 
 		time.Sleep(grantWindowPeriod)
-		window.adjustSize(false)
+		window.adjustSize(false, 0)
 		require.EqualValues(t, 1000, admitGrants(), "the limit has ended")
 
-		window.adjustSize(true)
+		window.adjustSize(true, 0)
 		require.EqualValues(t, minGrantWindow/2, window.size, "a backlog")
 		time.Sleep(grantWindowPeriod)
-		window.adjustSize(false)
+		window.adjustSize(false, 0)
 		require.EqualValues(t, minGrantWindow/2+1, window.size, "the next wave of renewals may be yet to come")
 		time.Sleep(backlogPeriod)
-		window.adjustSize(false)
+		window.adjustSize(false, 0)
 		require.Zero(t, window.size)
+	})
+}
+
+func TestStallOfTheStoreLimitsGrantsOnlyWhileItsBacklogLasts(t *testing.T) {
+	gates := newIdleController(t)
+	synctest.Test(t, func(t *testing.T) {
+		window := grantWindow{gates: gates}
+		for _, writeStall := range []time.Duration{repeatInterval, time.Second, 2 * time.Second, 0, 0} {
+			time.Sleep(repeatInterval)
+			window.adjustSize(true, writeStall)
+		}
+		require.EqualValues(t, minGrantWindow, window.size)
+		time.Sleep(grantWindowPeriod)
+		window.adjustSize(false, 0)
+		require.Zero(t, window.size)
+	})
+}
+
+// Each further lease adds to standing renewals that already exceed the capacity.
+func TestLastingBacklogOfRenewalsAdmitsNoGrant(t *testing.T) {
+	gates := newIdleController(t)
+	synctest.Test(t, func(t *testing.T) {
+		window := grantWindow{gates: gates}
+		for range 20 {
+			time.Sleep(firstResponseTimeout)
+			window.observeFirstRenewal(0, firstResponseTimeout, firstResponseTimeout)
+			window.adjustSize(true, 0)
+		}
+		assert.False(knownbug.ExpectFailure(t, "3.21"), gates.TryAdmit(&admission.Demand{admission.Grants: 1}))
 	})
 }
 

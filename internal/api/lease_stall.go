@@ -52,8 +52,9 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context) {
 			q.endStalledStreams(q.leaderStreams, rpctypes.ErrGRPCNoLeader)
 			q.outageCheckCount.Add(1)
 		}
-		q.refillWindow(q.server.backend.Leases().GetLogStatus().WriteStall)
-		q.grants.adjustSize(q.hasBacklog())
+		writeStall := q.server.backend.Leases().GetLogStatus().WriteStall
+		q.refillWindow(writeStall)
+		q.grants.adjustSize(q.hasBacklog(), writeStall)
 		if q.server.peers != nil {
 			q.sendHedges()
 			q.detectUnansweredHedges()

@@ -1,6 +1,6 @@
 # 3.21 A burst of renewals outruns the CPU
 
-Status: fixed for the queues of a member. A client or a member that itself gets no processor for seconds still closes channels
+Status: partly fixed. Channels still close if the standing renewals alone exceed the processors, as when those slow down after the grants
 
 ## How it showed
 
@@ -34,7 +34,8 @@ and a member went from 5,000 requests and proposals in one logged interval to 40
 ## Test
 
 In `internal/api`: `TestFirstRenewalBehindARepeatWaitsForOneCommit`, `TestRepeatSeesTheWritesThatWereAcknowledgedBeforeIt`, `TestFirstRenewalsAndRetriesBeforeThemPassAFullWindow`,
-`TestBacklogIsHedgedOnlyFromALongLag`, `TestSlowFirstRenewalLimitsTheGrants` and `TestGrantWindowFollowsTheFirstRenewals`. `BenchmarkGrantBurst` in `tests/leases` shows the losses, which depend on the speed of the machine.
+`TestBacklogIsHedgedOnlyFromALongLag`, `TestSlowFirstRenewalLimitsTheGrants` and `TestGrantWindowFollowsTheFirstRenewals`.
+`TestLastingBacklogOfRenewalsAdmitsNoGrant` is expected to fail: one slot remains, because a flood of one client would otherwise stop the grants of all. `BenchmarkGrantBurst` in `tests/leases` shows the losses, which depend on the speed of the machine.
 
 ## Large puts on the same connection
 
