@@ -127,3 +127,17 @@ These runs and repeated runs of the fault tests showed three more faults, which 
 - `TestTruncationOvertakesMove` twice stalled for over 70 s without a failed request. By reading: once truncation has overtaken a listing, the search for the last entry read each listed position in turn. It now ends at the first truncated one.
 
 That test also counted its own four delays against the command's timeout of two minutes, of which they took 85 s on a busy host. They no longer count.
+
+## Moves in the fault test
+
+`TestMovesAndLostLogStores` may add three minutes to CI on two cores. Each form ran once, unless its row says otherwise.
+
+| Form | Result |
+|---|---|
+| The usual fixture, with all steps in both cases | 238 s. With 1% of the responses lost, each command's tests of the stores took about 10 s. |
+| Both cases at once, on three cores beside a linter | `move` gave up its preview ten times, because the log was truncated every second |
+| In turn, with a retention of 10 s and 0.1% of the responses lost | 173 and 184 s. After a wipe of all members, the last checks of `range-deletions` took 20 s or more. |
+| **The abandoned move and that wipe only under `access`** | 124-144 s in 5 runs on two cores, all of which passed |
+
+A lead said that `verify` passes with emptied earlier log stores. It names the missing entries, and exits with 0, as for any object that only the recovery window needs.
+That stays: its status tells an operator whether members may be wiped, and nobody can repair such a gap.
