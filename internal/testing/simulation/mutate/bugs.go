@@ -57,6 +57,8 @@ var requiredScenarios = map[string]string{
 	"shared-proof-for-other-incarnation":    "HasBusyReaders:true.*(crash|power loss|wipe|clean stop)",
 	"report-full-ttl-after-slow-renewal":    "pause during a grant",
 	"evict-responses-by-date":               "store date jump",
+	"age-history-by-date":                   "store date jump",
+	"probe-store-with-reads-alone":          "LeaseFault:refused writes Is",
 	// After a mistake, addBlindTrust alone would fail.
 	"skip-retirement-check-after-pin":         "Mistake:none",
 	"use-unconfirmed-pin":                     "Mistake:none",
