@@ -104,3 +104,19 @@ The command never required the expected checker to be the first: it accepted any
 | b243fe7 | 42,000 | 21 of the request budget | [Retries and probes beside other groups](peer-faults.md) |
 | | | 1 of lease safety, seed 36001089 | After a timeout, `retry.Store` waited up to 4 s for its probe of the store. A stall of 1.6 s swallowed both requests, so a pin took 5 s, and then a survey. The member could not renew meanwhile. The probe now runs beside the next attempt |
 | 9cdbaaa | The same | 1 beside a wrong member record, seed 34004791 | The first guess was that a starting member keeps the highest record of all its surveys. Letting each survey replace it did not fix the seed: the member had already served, through a token that its peer committed, and the record still counted. Both are fixed, each with a test |
+
+## Planted bugs that few seeds showed
+
+A bug that one seed in thousands shows can go uncaught after any change to the log, because that shifts all draws. These were not caught within 600 seeds, or needed thousands:
+
+| Bug | Change | Seeds that show it, of those run |
+|---|---|---|
+| `report-full-ttl-after-slow-renewal` | A fault pauses a member between a grant's commit and its response | 6 of 324, before the selection of seeds with that fault |
+| `shared-proof-for-other-incarnation` | A new process gets its predecessor's messages as immediate answers | 3 of 30 |
+| `probe-before-survey` | A quarter of the 404s for deleted entries are late | 4 of 272; 0 of 300 without the change |
+| `mirror-trusts-earlier-check` | The GETs of the resumed member are late | 1 of 59 |
+| `ignore-second-winner`; `probe-store-with-reads-alone` | Only the selection of seeds | 3 of 43; 3 of 42 |
+
+`simulate -scenario` selects seeds by their configuration, and the limit counts only the seeds that run. It is 5,000 again. It is no lower because `mirror-assumes-own-survivor` needed 336 seeds, and its rate was not measured.
+
+The search also found a fault of the checker, which took the gap event of a large replay for an event with an empty key (seed 2091000488). It now reads those revisions from the history, as a watch does.

@@ -13,8 +13,12 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 )
 
-// checkTimeout bounds the first attempt of each request of a tail scan or an audit.
-const checkTimeout = 2 * time.Second
+const (
+	// checkTimeout bounds the first attempt of each request of a tail scan or an audit.
+	checkTimeout = 2 * time.Second
+	// unreadableRetryDelay follows retry.ErrUnreadable, which a mirror can return without any request.
+	unreadableRetryDelay = 100 * time.Millisecond
+)
 
 // scanTail needs no pin, because what a witness says stays true after truncation.
 func (l *Log) scanTail(ctx context.Context, request integrity.ScanRequest) error {
@@ -75,6 +79,9 @@ func (l *Log) listPositions(ctx context.Context, committed uint64) ([]uint64, er
 		if l.Status().Committed > listedPosition {
 			return positions, nil
 		}
+		if err := l.config.Scheduler.Sleep(ctx, unreadableRetryDelay); err != nil {
+			return nil, err
+		}
 	}
 }
 
@@ -128,6 +135,9 @@ func (l *Log) readUnlessCommitted(ctx context.Context, position uint64) (object 
 		}
 		if isTimedOut || !isNeeded() {
 			return logstore.Object{}, true, nil
+		}
+		if err := l.config.Scheduler.Sleep(ctx, unreadableRetryDelay); err != nil {
+			return logstore.Object{}, false, err
 		}
 	}
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +26,8 @@ type member struct {
 	onClaim func()
 	// missesFailovers drops the member's requests for registers and reports.
 	missesFailovers bool
+	// The response to a GET is delayed until slowReadsUntil.
+	slowReadsUntil time.Duration
 	// writeOutcome, if set, is the outcome of every mutation.
 	writeOutcome *simstore.Outcome
 	// isFaulted is set during a fault that stops, pauses or replaces the process.

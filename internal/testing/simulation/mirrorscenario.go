@@ -268,6 +268,8 @@ func injectChainLossDuringClaim(w *simulatedCluster, target *member, _ func()) {
 	if w.DrawChance(0.5) {
 		if w.chains.emptyIfRedundant(tail) {
 			w.recorder.addCount("mirror: chain lost during a claim", 1)
+			// The response to the copy must precede the reads that show the loss.
+			target.slowReadsUntil = w.Now() + 10*w.scenario.MedianLatency
 		}
 		return
 	}

@@ -161,6 +161,9 @@ func (p *process) chooseOutcome(operation simstore.Operation, key string, budget
 	if writeOutcome != nil && operation != simstore.OperationGet && operation != simstore.OperationList {
 		return writeOutcome
 	}
+	if operation == simstore.OperationGet && w.Now() < p.member.slowReadsUntil {
+		return &simstore.Outcome{ResponseDelay: p.member.slowReadsUntil - w.Now()}
+	}
 	return cmp.Or(w.drawSlowNotFound(operation, key), w.drawTruncationFault(operation, key))
 }
 

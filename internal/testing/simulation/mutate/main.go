@@ -40,7 +40,7 @@ var (
 
 func main() {
 	nameFilter := flag.String("bug", "", "run only the bugs whose name contains this text")
-	seedCount := flag.Int("seeds", 10000, "the most seeds to run for each bug")
+	seedCount := flag.Int("seeds", 5000, "the most seeds to run for each bug")
 	workerCount := flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run at once")
 	flag.Parse()
 
