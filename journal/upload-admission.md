@@ -19,7 +19,7 @@ A connection gets `SETTINGS_INITIAL_WINDOW_SIZE` of 2 KiB in two cases, and keep
 | Case | Connections | An upload waits at most |
 |---|---|---|
 | A write of over 4 KiB waits at `log_space` on congested links. It lasts until 5 s after the last such wait | All, because the first write of an idle one would otherwise cross | As at `log_space` |
-| 32 requests of one connection have been incomplete throughout two sweeps | That one, with a window of its own | As a heavy caller. It waited in its client before, and must not fail now |
+| 32 requests of one connection have been incomplete throughout two sweeps, or [two beside a keep-alive stream](bugs/39.1-large-puts-starve-renewals.md) | That one, with a window of its own | As a heavy caller. It waited in its client before, and must not fail now |
 
 A longer `Put`, or `Txn` whose first 2 KiB show a write ([27.3](bugs/27.3-large-reads-wait-as-uploads.md)), then enters a fair queue with the length from its prefix, and gets its window when it leaves that. All other streams get theirs at once.
 After its arrival the write passes the same gates as before.

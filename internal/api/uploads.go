@@ -57,8 +57,7 @@ type uploadGate struct{ server *Server }
 func (g uploadGate) IsLimited() bool { return g.server.uploads.IsLimited() }
 
 func (g uploadGate) Admit(call *transport.Call, byteCount int, resume func(release transport.ReleaseFunc, err error)) {
-	var link admission.ClientLink
-	link.RoundTrip, link.BytesPerSecond = call.MeasureClientLink()
+	link := admission.ClientLink(call.MeasureClientLink())
 	g.server.uploads.Admit(call, g.server.getCaller(call), int64(byteCount), link, func(release transport.ReleaseFunc, err error) {
 		resume(release, convertError(convertAdmissionError(err)))
 	})

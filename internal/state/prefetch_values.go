@@ -14,8 +14,8 @@ import (
 const (
 	// maxClientPrefetchKeys bounds the prefetch for one request of a client. A range fetches ahead by itself from there.
 	maxClientPrefetchKeys = 256
-	// maxOperationPrefetchBytes is high, because no operation of a transaction fetches ahead for the next one.
-	maxOperationPrefetchBytes = 32 << 20
+	// maxOperationPrefetchBytes is what a transaction fetches at once. The reads of other clients queue behind it.
+	maxOperationPrefetchBytes = 1 << 20
 )
 
 // PrefetchValues starts to fetch the values that a partial database needs to apply commands.
@@ -39,14 +39,34 @@ func (m *Machine) PrefetchRange(identity auth.Identity, request *pb.RangeRequest
 	}).StartFetches(mvcc.FetchForClient)
 }
 
-// prefetchOperations starts to fetch the values of a client's operations, which would otherwise each wait for their own.
-func (m *Machine) prefetchOperations(view *mvcc.View, identity auth.Identity, operations ...*pb.RequestOp) {
-	p := valuePrefetcher{
-		view: view, permissions: m.Auth(), identity: identity, needsResponse: true,
-		responseWork: work{keys: maxClientPrefetchKeys, bytes: maxOperationPrefetchBytes}, compareWork: work{keys: maxClientPrefetchKeys, bytes: maxStoredResponseBytes},
+// operationPrefetcher fetches ahead for the operations of a client's transaction, which would otherwise each wait for their own values.
+type operationPrefetcher struct {
+	view        *mvcc.View
+	permissions *auth.State
+	identity    auth.Identity
+}
+
+// newOperationPrefetcher returns nil unless the database is partial.
+func (m *Machine) newOperationPrefetcher(view *mvcc.View, identity auth.Identity) *operationPrefetcher {
+	if !m.store.IsPartial() {
+		return nil
 	}
-	p.prefetchBranch(operations)
+	return &operationPrefetcher{view, m.Auth(), identity}
+}
+
+// startFetches returns the number of operations, from the first on, that it has covered. o may be nil.
+func (o *operationPrefetcher) startFetches(operations []*pb.RequestOp) (coveredCount int) {
+	if o == nil {
+		return len(operations)
+	}
+	p := valuePrefetcher{
+		view: o.view, permissions: o.permissions, identity: o.identity, needsResponse: true, responseWork: work{keys: maxClientPrefetchKeys, bytes: maxOperationPrefetchBytes},
+	}
+	for ; coveredCount < len(operations) && p.responseWork.keys > 0 && p.responseWork.bytes > 0; coveredCount++ {
+		p.prefetchBranch(operations[coveredCount : coveredCount+1])
+	}
 	p.list.StartFetches(mvcc.FetchForClient)
+	return coveredCount
 }
 
 func (m *Machine) listValues(add func(*valuePrefetcher)) *mvcc.FetchList {

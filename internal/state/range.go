@@ -25,6 +25,8 @@ type query struct {
 	keepsLeases bool
 	// counterexampleSeed, unless 0, makes findCounterexamples draw from all keys that fail a comparison.
 	counterexampleSeed uint64
+	// prefetcher is nil, except in a read-only transaction on a partial database.
+	prefetcher *operationPrefetcher
 	// path is reused by executeTxn.
 	path []bool
 	// compareBuffer and rangeBuffer may be nil. With rangeBuffer, the query has one range.

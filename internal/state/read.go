@@ -130,10 +130,8 @@ func (m *Machine) TxnContext(ctx context.Context, identity auth.Identity, reques
 		return nil, err
 	}
 	defer view.Close()
-	if m.store.IsPartial() {
-		m.prefetchOperations(view, identity, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: request}})
-	}
 	q := m.newReadQuery(ctx, view, maxBytes)
+	q.prefetcher = m.newOperationPrefetcher(view, identity)
 	response, err := q.readTxn(request)
 	if err = q.finishRead(err); err != nil {
 		return nil, err

@@ -84,12 +84,13 @@ func (m *Machine) executeOnView(ctx context.Context, c *command.Command, maxByte
 	var operations []*pb.RequestOp
 	err = q.visitChosenOperations(newRootOperation(c), func(key, end []byte) error { return permissions.CheckRead(c.Identity, key, end) },
 		func(operation *pb.RequestOp) { operations = append(operations, operation) })
-	if err == nil && m.store.IsPartial() {
-		m.prefetchOperations(view, c.Identity, operations...)
-	}
+	prefetcher, prefetchedCount := m.newOperationPrefetcher(view, c.Identity), 0
 	changes := &overlay{Reader: q.reader, baseRevision: view.Stats().Revision}
 	q.reader = changes
 	for index := 0; index < len(operations) && err == nil && q.budget.examine(lookupCost); index++ {
+		if index == prefetchedCount {
+			prefetchedCount += prefetcher.startFetches(operations[index:])
+		}
 		err = q.fillResponse(changes, convert(operations[index]), newOperationResponse(operations[index]))
 	}
 	return q.finishRead(err)

@@ -82,7 +82,11 @@ func (q *query) executeBranch(request *pb.TxnRequest, path *[]bool, writer *appl
 	if q.budget.needsResponse() {
 		response = &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: succeeded, Responses: make([]*pb.ResponseOp, len(branch))}
 	}
+	prefetchedCount := 0
 	for i, operation := range branch {
+		if i == prefetchedCount && !q.budget.isExceeded() { // Beyond its budget, a read skips its operations.
+			prefetchedCount += q.prefetcher.startFetches(branch[i:])
+		}
 		result, err := q.executeOperation(operation, path, writer)
 		if err != nil {
 			return nil, err

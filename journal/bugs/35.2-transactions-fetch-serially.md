@@ -6,6 +6,6 @@ Status: fixed. Found by an independent model's check of the fix of [25.3](25.3-r
 
 **Cause.** Only a Range, and the single keys of a write up to 2 MiB, were fetched ahead.
 
-**Fix.** Every execution of a client's transaction on a view first starts the fetches of its operations, for up to 256 keys and 32 MiB. A read-only transaction whose branch depends on a value or a range still fetches its ranges in turn.
+**Fix.** Every execution of a client's transaction on a view fetches ahead for its next operations, [by 1 MiB](39.4-transaction-floods-fetches.md). The checker's shapes then take 0.2-1.1 s. The value comparisons of a read-only transaction still fetch in turn.
 
 **Tests.** `TestReadOnlyTxnFetchesItsValuesInParallel` and `TestRangesOfWriteFetchTheirValuesInParallel` in `tests/recovery`.

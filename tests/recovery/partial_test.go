@@ -32,6 +32,7 @@ const (
 	largeValueCount, largeValueBytes = 10_000, 8 << 10
 	largeValuesPerTxn                = 100
 	minParallelRangeCount            = 5
+	maxParallelRangeCount            = 250
 	wholeMessage                     = `msg="all data is local"`
 )
 
@@ -51,6 +52,8 @@ type partialFixture struct {
 	// delaysRanges makes ranged GETs slow enough to overlap, which delayedRangeCount and hasParallelRanges record.
 	delaysRanges, hasParallelRanges atomic.Bool
 	delayedRangeCount               atomic.Int64
+	// hasRangeFlood is set once maxParallelRangeCount of them are in flight.
+	hasRangeFlood atomic.Bool
 }
 
 func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
@@ -80,7 +83,9 @@ func startPartialFixture(t *testing.T, memberCount int) *partialFixture {
 				panic(http.ErrAbortHandler)
 			}
 			if !isChunk && f.delaysRanges.Load() {
-				if f.delayedRangeCount.Add(1) >= minParallelRangeCount {
+				if count := f.delayedRangeCount.Add(1); count >= maxParallelRangeCount {
+					f.hasRangeFlood.Store(true)
+				} else if count >= minParallelRangeCount {
 					f.hasParallelRanges.Store(true)
 				}
 				time.Sleep(200 * time.Millisecond)
@@ -402,6 +407,23 @@ func TestRangesOfWriteFetchTheirValuesInParallel(t *testing.T) {
 }
 
 func TestReadOnlyTxnFetchesItsValuesInParallel(t *testing.T) { requireParallelFetches(t, nil) }
+
+// The read exceeds its first reservation of memory, and then skips its remaining operations.
+func TestLargeTxnFetchesFewValuesAhead(t *testing.T) {
+	const readCount, valuesPerRead = 120, 20
+	f := startPartialFixture(t, 1)
+	member := f.Members[0]
+	member.Wipe()
+	member.Start()
+	member.WaitReady()
+	var operations []clientv3.Op
+	for index := range readCount {
+		operations = append(operations, clientv3.OpGet(formatLargeKey(index*valuesPerRead), clientv3.WithRange(formatLargeKey((index+1)*valuesPerRead))))
+	}
+	f.delaysRanges.Store(true)
+	testassert.RequireOK(member.NewClient().Txn(t.Context()).Then(operations...).Commit())(t)
+	require.False(t, f.hasRangeFlood.Load())
+}
 
 // requireParallelFetches sends a transaction with operations and many reads to a downloading member.
 func requireParallelFetches(t *testing.T, operations []clientv3.Op, readOptions ...clientv3.OpOption) {

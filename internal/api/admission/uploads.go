@@ -60,10 +60,19 @@ type uploadWindow struct {
 	decayedAt            time.Time
 	// roundTrip extends uploadHoldTime, because the admitted uploads are in no queue for that long.
 	roundTrip time.Duration
+	// With usesRounds, all admitted uploads arrive before the next round begins. The client then has nothing
+	// else to send, so it sends all its renewals. roundEndsAt is the zero time once a round has filled the window.
+	usesRounds  bool
+	roundEndsAt time.Time
 }
 
 func (w *uploadWindow) tryTake(cost int64) bool {
-	if w.heldCost.Load() >= max(w.recentCost.Load(), minUploadWindow) {
+	heldCost := w.heldCost.Load()
+	if heldCost == 0 {
+		w.roundEndsAt = w.decayedAt.Add(uploadHoldTime)
+	}
+	if heldCost >= max(w.recentCost.Load(), minUploadWindow) || w.usesRounds && !w.decayedAt.Before(w.roundEndsAt) {
+		w.roundEndsAt = time.Time{}
 		return false
 	}
 	w.heldCost.Add(cost)
@@ -84,10 +93,11 @@ func (w *uploadWindow) refill(now time.Time) {
 	}
 }
 
-// ClientLink describes the connection of an upload. Either field may be 0.
+// ClientLink is transport.ClientLink.
 type ClientLink struct {
 	RoundTrip      time.Duration
 	BytesPerSecond float64
+	HasRenewals    bool
 }
 
 // NewUploads returns the Uploads in front of c. The caller must call Run.
@@ -130,6 +140,7 @@ func (u *Uploads) Admit(ctx context.Context, caller Caller, byteCount int64, lin
 	// With several installments, uploads could fill the window while none of them is complete.
 	cost, now := min(byteCount, maxInstallment), time.Now()
 	g := u.selectGate(caller.Connection, link.RoundTrip, link.BytesPerSecond*float64(cost)/float64(byteCount), now)
+	g.uploads.usesRounds = link.HasRenewals && g != &u.overloaded
 	caller.Connection = uploadFlowKey{caller.Connection, bits.Len64(uint64(byteCount)) / 2}
 	finish := func(err error) {
 		if errors.Is(err, ErrOverloaded) {

@@ -140,3 +140,17 @@ func TestUploadWindowKeepsTheRateOfADistantClient(t *testing.T) {
 		}
 	})
 }
+
+func TestUploadsBesideRenewalsArriveBeforeTheNextRound(t *testing.T) {
+	for _, hasRenewals := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newUploadFixture(t)
+			f.link = ClientLink{BytesPerSecond: 1000 * testUploadBytes, HasRenewals: hasRenewals}
+			f.offerUploads(t, 10)
+			time.Sleep(uploadHoldTime)
+			f.offerUploads(t, 10)
+			require.Equal(t, hasRenewals, len(f.releases) == 10)
+			require.Equal(t, hasRenewals, f.releaseAll(true) == 10)
+		})
+	}
+}

@@ -44,7 +44,6 @@ type Call struct {
 	hasSentHeaders bool
 	isRunning      bool
 	isIncomplete   bool
-	isInBacklog    bool
 	uploadPhase    uploadPhase
 	isClosed       atomic.Bool
 	lazyContext    atomic.Pointer[cancelableContext]

@@ -26,8 +26,10 @@ const (
 	defaultWindowBytes = 65535
 	maxWindowBytes     = math.MaxInt32
 
-	streamWindowBytes     = 256 << 10
-	connectionWindowBytes = 4 << 20
+	streamWindowBytes = 256 << 10
+	// A connection's window grows from initialConnectionWindowBytes with the rate of its input. A renewal can wait behind all of it.
+	initialConnectionWindowBytes = 1 << 20
+	connectionWindowBytes        = 4 << 20
 
 	// drainPingTimeout limits the wait between the two GOAWAY frames of a drain.
 	drainPingTimeout = 2 * time.Second
@@ -128,7 +130,7 @@ func newConnection(server *Server, conn net.Conn, client *budget.Client) (*conne
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderListBytes},
 	)
-	c.writeWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)
+	c.writeWindowUpdate(0, initialConnectionWindowBytes-defaultWindowBytes)
 	return c, nil
 }
 
@@ -270,6 +272,7 @@ func (c *connection) checkTimeouts(now time.Time) {
 		c.client.SetCallCount(c.callCount) // Other connections may have taken or freed the memory for allowances.
 	}
 	c.checkInputDelay()
+	c.growConnectionWindow()
 	c.ageUploadHolds()
 	c.adjustInitialWindow()
 	c.closeIfInputStalled(now)

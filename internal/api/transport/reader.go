@@ -377,7 +377,7 @@ func (c *connection) openStream(headers *requestHeaders) (ready *Call, err error
 func (c *connection) handleData(frame *http2.DataFrame) (ready *Call, err error) {
 	// The connection's window is returned on receipt, so that one stream that is
 	// not being read stalls no other. The budget bounds the memory instead.
-	if c.consumedWindow += int(frame.Length); c.consumedWindow >= connectionWindowBytes/4 {
+	if c.consumedWindow += int(frame.Length); c.consumedWindow >= initialConnectionWindowBytes/4 {
 		c.writeWindowUpdate(0, c.consumedWindow)
 		c.consumedWindow = 0
 	}

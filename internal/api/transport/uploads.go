@@ -11,11 +11,15 @@ import (
 const (
 	// narrowWindowBytes fits the reads and the usual writes, which thus need no further round trip.
 	narrowWindowBytes = 2 << 10
-	// A connection has a backlog while its client has started minBacklogCount more requests than it has completed.
-	minBacklogCount = 32
+	// A connection has a backlog while its client has started minBacklogCount more requests than it has completed. With a
+	// keep-alive stream minRenewingBacklogCount suffice, because grpc-go sends one renewal for each frame of every other request.
+	minBacklogCount         = 32
+	minRenewingBacklogCount = 2
 	// It gets the narrow window after backlogSweepCount such sweeps, and keeps that for narrowSweepCount sweeps after the last reason.
 	backlogSweepCount = 2
 	narrowSweepCount  = 8
+	// Beside more than maxWholeWindowCount incomplete requests, a large one gets streamWindowBytes at a time, because the narrow window can take back only that much.
+	maxWholeWindowCount = 2
 	// maxUploadSweepCount ends an admitted upload's hold on the UploadGate, so that a client that stops sending blocks no others. Two round trips add to it.
 	maxUploadSweepCount = 4
 	// maxUploadRoundTrip bounds a measurement that the client can delay.
@@ -51,11 +55,17 @@ type uploadState struct {
 	// withheldBytes is what SETTINGS_INITIAL_WINDOW_SIZE lacks of streamWindowBytes. The client has that much less than
 	// Call.receiveWindow, which is still the limit, because input may be under way when the setting changes.
 	withheldBytes int
-	// backlogCount counts the calls with isInBacklog, and leastBacklogCount is its minimum since the last sweep.
-	backlogCount, leastBacklogCount int
+	// incompleteCount counts the unary calls that lack a part of their request, and minIncompleteCount is its minimum since the last sweep.
+	incompleteCount, minIncompleteCount int
+	// startedCount counts those that have begun since the last sweep.
+	startedCount int
 	// inputBytes have arrived since the last sweep, and lastInputBytes in the interval before it.
-	inputBytes, lastInputBytes     int
+	inputBytes, lastInputBytes int
+	// addedWindowBytes is what the connection's window has beyond initialConnectionWindowBytes.
+	addedWindowBytes               int
 	backlogSweeps, remainingSweeps int
+	// hasRenewals is set if the connection had a keep-alive stream during its last backlog.
+	hasRenewals bool
 	// mayHaveHolds is set if a call may have an uploadHold.
 	mayHaveHolds bool
 	// isStalled lasts from the end of a hold during which the client sent nothing until the sweep after its next input.
@@ -66,8 +76,8 @@ type uploadState struct {
 // uploadHold is an admitted upload's share of the UploadGate.
 type uploadHold struct {
 	release ReleaseFunc
-	// sweepCount needs the mutex of the connection.
-	sweepCount int
+	// sweepCount and inputBytes, the call's input at the last sweep, need the mutex of the connection.
+	sweepCount, inputBytes int
 }
 
 // ReleaseUpload ends the hold, if any, of the call's request on the UploadGate, and counts that request as used.
@@ -83,46 +93,62 @@ func (c *Call) endUploadHold(isUsed bool) {
 
 // setIncomplete counts a unary call from its headers until its request is complete or its stream closes.
 func (c *connection) setIncomplete(call *Call, isIncomplete bool) {
-	if isIncomplete != call.isIncomplete {
-		call.isIncomplete = isIncomplete
-		c.setInBacklog(call, isIncomplete)
-	}
-}
-
-func (c *connection) setInBacklog(call *Call, isInBacklog bool) {
 	switch u := &c.uploads; {
-	case isInBacklog == call.isInBacklog:
-	case isInBacklog:
-		u.backlogCount++
+	case isIncomplete == call.isIncomplete:
+	case isIncomplete:
+		u.incompleteCount++
+		u.startedCount++
 	default:
-		u.backlogCount--
-		u.leastBacklogCount = min(u.leastBacklogCount, u.backlogCount)
+		u.incompleteCount--
+		u.minIncompleteCount = min(u.minIncompleteCount, u.incompleteCount)
 	}
-	call.isInBacklog = isInBacklog
+	call.isIncomplete = isIncomplete
 }
 
-// allowRemainder extends the window of a unary request. The round trip that a narrow
-// window adds is no backlog of the client, or that window would keep itself in force.
-func (c *connection) allowRemainder(call *Call, length int) {
-	if c.uploads.withheldBytes > 0 {
-		c.setInBacklog(call, false)
+// measureBacklog runs in each sweep, and reports whether the connection has had a backlog since the last.
+func (c *connection) measureBacklog() bool {
+	u := &c.uploads
+	// The requests that wait for the round trip of a narrow window are no backlog, or that window would keep itself in force.
+	backlogCount := u.minIncompleteCount - int(time.Duration(u.startedCount)*2*c.getRoundTrip()/sweepInterval)
+	u.minIncompleteCount, u.startedCount = u.incompleteCount, 0
+	if backlogCount < minRenewingBacklogCount {
+		return false
 	}
-	c.extendReceiveWindow(call, length)
+	u.hasRenewals = false
+	for call := range c.streams.All {
+		u.hasRenewals = u.hasRenewals || call.stream != nil && call.span != nil
+	}
+	return u.hasRenewals || backlogCount >= minBacklogCount
 }
+
+// getRoundTripSweeps returns the sweeps in two round trips.
+func (c *connection) getRoundTripSweeps() int { return int(2 * c.getRoundTrip() / sweepInterval) }
 
 func (c *connection) getRoundTrip() time.Duration {
 	return min(c.probe.pathRoundTrip, maxUploadRoundTrip)
 }
 
-// MeasureClientLink returns the shortest round trip of the call's connection, and the rate of its recent input.
-func (c *Call) MeasureClientLink() (roundTrip time.Duration, bytesPerSecond float64) {
+// ClientLink describes the connection of an upload.
+type ClientLink struct {
+	// RoundTrip is the shortest one, and BytesPerSecond the rate of the recent input. Either may be 0.
+	RoundTrip      time.Duration
+	BytesPerSecond float64
+	// HasRenewals is set if the connection also has a keep-alive stream.
+	HasRenewals bool
+}
+
+// MeasureClientLink locks the mutex of the call's connection.
+func (c *Call) MeasureClientLink() ClientLink {
 	c.conn.mutex.Lock()
 	defer c.conn.mutex.Unlock()
-	return c.conn.getRoundTrip(), float64(c.conn.uploads.lastInputBytes) / sweepInterval.Seconds()
+	return ClientLink{c.conn.getRoundTrip(), float64(c.conn.uploads.lastInputBytes) / sweepInterval.Seconds(), c.conn.uploads.hasRenewals}
 }
 
 // requestRemainder lets the client send the rest of a unary request of length bytes, or reports that admitUpload must decide that.
 func (c *connection) requestRemainder(call *Call, length int) (needsAdmission bool) {
+	if c.uploads.withheldBytes == 0 && c.uploads.incompleteCount > maxWholeWindowCount {
+		length = min(length, len(call.input)+streamWindowBytes-1)
+	}
 	if length < c.getAllowedBytes(call) || call.uploadPhase == uploadWaiting {
 		return false
 	}
@@ -130,7 +156,7 @@ func (c *connection) requestRemainder(call *Call, length int) (needsAdmission bo
 		call.uploadPhase = uploadWaiting
 		return true
 	}
-	c.allowRemainder(call, length)
+	c.extendReceiveWindow(call, length)
 	return false
 }
 
@@ -160,7 +186,7 @@ func (c *connection) admitUpload(call *Call) {
 			if c.uploads.isStalled && !c.pings.hasInput {
 				call.endUploadHold(false)
 			}
-			c.allowRemainder(call, length)
+			c.extendReceiveWindow(call, length)
 			c.hasUrgentOutput = c.hasUrgentOutput || c.output != nil
 		case isWaiting:
 			c.endStream(call, call.encodeTrailers(err))
@@ -176,13 +202,23 @@ func (c *Call) getRequestLength() int {
 	return length
 }
 
-// adjustInitialWindow runs in each sweep, and when the connection starts.
+// growConnectionWindow runs in each sweep. The window holds what the link carries in two sweeps and two round trips.
+func (c *connection) growConnectionWindow() {
+	u := &c.uploads
+	u.lastInputBytes, u.inputBytes = u.inputBytes, 0
+	addedBytes := min(u.lastInputBytes*(2+c.getRoundTripSweeps()), connectionWindowBytes) - initialConnectionWindowBytes
+	if addedBytes > u.addedWindowBytes && c.phase < phaseClosing {
+		c.writeWindowUpdate(0, addedBytes-u.addedWindowBytes)
+		u.addedWindowBytes = addedBytes
+	}
+}
+
+// adjustInitialWindow runs in each sweep, and when the connection starts. It may release mutex.
 func (c *connection) adjustInitialWindow() {
 	u := &c.uploads
-	if u.backlogSweeps++; u.leastBacklogCount < minBacklogCount {
+	if u.backlogSweeps++; !c.measureBacklog() {
 		u.backlogSweeps = 0
 	}
-	u.leastBacklogCount, u.lastInputBytes, u.inputBytes = u.backlogCount, u.inputBytes, 0
 	if u.remainingSweeps = max(u.remainingSweeps-1, 0); c.server.areUploadsLimited.Load() || u.backlogSweeps >= backlogSweepCount {
 		u.remainingSweeps = narrowSweepCount
 	}
@@ -196,14 +232,21 @@ func (c *connection) adjustInitialWindow() {
 	}
 }
 
-// narrowInitialWindow returns to the open streams what the setting takes from them, except to the requests that have not begun.
+// narrowInitialWindow returns to the open streams what the setting takes from them, except to the uploads, which must pass the UploadGate.
 func (c *connection) narrowInitialWindow() {
 	c.uploads.withheldBytes = streamWindowBytes - narrowWindowBytes
 	c.writeSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: narrowWindowBytes})
+	var uploads []*Call
 	for call := range c.streams.All {
-		if call.stream != nil || len(call.input) > 0 {
-			call.uploadPhase = uploadAllowed
+		if call.stream != nil {
 			c.extendReceiveWindow(call, call.getRequestLength())
+		} else if call.isIncomplete && len(call.input) > 0 && c.requestRemainder(call, call.getRequestLength()) {
+			uploads = append(uploads, call)
+		}
+	}
+	for _, call := range uploads {
+		if call.isIncomplete { // The last admission has released mutex.
+			c.admitUpload(call)
 		}
 	}
 }
@@ -220,7 +263,11 @@ func (c *connection) ageUploadHolds() {
 	for call := range c.streams.All {
 		if hold := call.uploadHold.Load(); hold != nil {
 			c.uploads.mayHaveHolds = true
-			if hold.sweepCount++; hold.sweepCount > maxUploadSweepCount+int(2*c.getRoundTrip()/sweepInterval) {
+			// A slow upload delays only its own connection's, unless all share the gate.
+			if len(call.input) > hold.inputBytes && !c.server.areUploadsLimited.Load() {
+				hold.sweepCount, hold.inputBytes = 0, len(call.input)
+			}
+			if hold.sweepCount++; hold.sweepCount > maxUploadSweepCount+c.getRoundTripSweeps() {
 				call.endUploadHold(false)
 				c.uploads.isStalled = c.uploads.isStalled || call.isIncomplete && c.uploads.silentSweeps >= maxUploadSweepCount
 			}

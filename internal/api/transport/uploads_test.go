@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/nilvane/tailrace/internal/base/renewalpath"
 )
 
 var errUploadRefused = status.Error(codes.ResourceExhausted, "refused")
@@ -229,14 +231,44 @@ func TestCallsCompleteWhileTheInitialWindowChanges(t *testing.T) {
 	}
 }
 
-func TestAdmittedUploadsDoNotKeepTheWindowNarrow(t *testing.T) {
-	_, gate, c := dialNarrowed(t)
-	for index := range uint32(2 * minBacklogCount) {
-		c.startUpload(2*index+1, asyncPath)
-		gate.admitNext()
+func TestUploadsThatWaitOnlyForTheirWindowAreNoBacklog(t *testing.T) {
+	const incompleteCount = 2 * minBacklogCount
+	c := new(connection)
+	c.probe.pathRoundTrip = sweepInterval
+	for startedCount, expected := range map[int]bool{incompleteCount: false, incompleteCount / 8: true} {
+		c.uploads = uploadState{incompleteCount: incompleteCount, minIncompleteCount: incompleteCount, startedCount: startedCount}
+		require.Equal(t, expected, c.measureBacklog())
 	}
-	gate.isLimited.Store(false)
-	c.expectInitialWindow(streamWindowBytes)
+}
+
+func TestFewUploadsAreABacklogBesideRenewals(t *testing.T) {
+	c := new(connection)
+	c.uploads = uploadState{incompleteCount: minRenewingBacklogCount, minIncompleteCount: minRenewingBacklogCount}
+	require.False(t, c.measureBacklog())
+	c.streams.Add(1, &Call{stream: new(serverStream), span: new(renewalpath.Span)})
+	require.True(t, c.measureBacklog())
+}
+
+func TestBacklogOfLargeUploadsThatHaveBegunPassesTheGate(t *testing.T) {
+	const uploadCount, uploadBytes = minBacklogCount, 3 * streamWindowBytes
+	f, gate := startGatedFixture(t)
+	c := f.dialRaw()
+	for index := range uint32(uploadCount) {
+		c.check(c.openStream(2*index+1, asyncPath))
+	}
+	for index := range uint32(uploadCount) {
+		c.check(c.WriteData(2*index+1, false, addPrefix(make([]byte, uploadBytes))[:narrowWindowBytes]))
+		require.LessOrEqual(t, c.readWindowIncrement(2*index+1), narrowWindowBytes, "the narrow window can take the rest back")
+	}
+	c.expectInitialWindow(narrowWindowBytes)
+	for range uploadCount - 1 {
+		<-gate.uploads
+	}
+	c.expectNoFrame()
+	gate.admitNext()
+	frame, err := c.ReadFrame()
+	require.NoError(t, err)
+	require.Greater(t, frame.(*http2.WindowUpdateFrame).Increment, uint32(uploadBytes-2*narrowWindowBytes))
 }
 
 // nghttp2 sends no frame at a window of 0, not even an empty one that ends the stream.
@@ -247,4 +279,15 @@ func TestLargeRequestLeavesWindowForItsEnd(t *testing.T) {
 		c.check(c.openStream(1, asyncPath), c.WriteData(1, false, addPrefix(make([]byte, length-prefixBytes))[:1000]))
 		require.Greater(t, streamWindowBytes+c.readWindowIncrement(1), length)
 	}
+}
+
+func TestConnectionWindowGrowsOnlyOnAFastLink(t *testing.T) {
+	f, _ := startGatedFixture(t)
+	c := &connection{server: f.server}
+	c.uploads.inputBytes = initialConnectionWindowBytes / 4
+	c.growConnectionWindow()
+	require.Zero(t, c.uploads.addedWindowBytes)
+	c.uploads.inputBytes = connectionWindowBytes
+	c.growConnectionWindow()
+	require.Equal(t, connectionWindowBytes-initialConnectionWindowBytes, c.uploads.addedWindowBytes)
 }
