@@ -223,7 +223,7 @@ func decodeMessage(data []byte) (message, error) {
 	case kindLinkMark, kindMarkAcknowledgement, kindQueueReport, kindBacklogReport:
 		decoded = readFlowMessage(r, kind)
 	case kindReplayReport:
-		decoded = replayReport{r.ReadUint(), r.ReadUint(), r.ReadBool()}
+		decoded = replayReport{r.ReadUint(), r.ReadUint(), r.ReadBool(), r.ReadBool()}
 	case kindBodyLimitReport:
 		decoded = bodyLimitReport{r.ReadUint()}
 	case kindRelayRequest:

@@ -26,7 +26,7 @@ var (
 		offerReply{offerSentAt: 7_000_000_000, donatedPercent: 94},
 		identityProof{Batches: []logformat.BatchReference{{ID: sampleEntry.Batches[0].ID, Nonce: 1 << 63}}},
 		identityRequest{reference: logformat.BatchReference{ID: sampleEntry.Batches[0].ID, Nonce: 7}, hopCount: 2},
-		replayReport{committed: 4, speed: 120, hasFallenBack: true},
+		replayReport{committed: 4, speed: 120, hasFallenBack: true, hasOwnLink: true},
 		bodyLimitReport{rejectedBytes: 1 << 20},
 		proofRequest{requestID: 1 << 63},
 		proofResponse{requestID: 1 << 63, position: 4},

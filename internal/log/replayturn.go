@@ -10,7 +10,7 @@ import (
 
 // Replays that share a link can each get less than the log's rate, and then none ends. So only the slow replay that is furthest
 // behind continues. The others are suspended, and once it reaches their positions, they take its entries over the peer links.
-// Nothing shows whether they do share a link, so each suspension ends in a trial (journal/shared-replays.md).
+// If it gains nothing from their pause, they download again. Each suspension ends in a trial (journal/shared-replays.md).
 
 const (
 	kindReplayReport = 70
@@ -23,9 +23,14 @@ const (
 	// A speed is a percentage of the log's growth. A replay below minReplaySpeed is slow.
 	logSpeed, minReplaySpeed, maxReplaySpeed = 100, 150, 10000
 	// A suspension lasts about replayPeriod for each slow replay, and twice as long after each failed trial.
-	maxSuspension, maxSuspensionDoublings = time.Minute, 4
+	// It outlasts a linkTest, which a trial would disturb.
+	minSuspensionPeriodCount, maxSuspension, maxSuspensionDoublings = 6, time.Minute, 4
 	// A replay that loses ground for maxLosingPeriodCount periods, while no peer replays, gains nothing from a turn.
 	maxLosingPeriodCount = 2
+	// A replay shares its link if a pause of the others raises its rate by sharedLinkFactor within maxGainlessPeriodCount periods.
+	sharedLinkFactor, maxGainlessPeriodCount = 1.5, 2
+	// A slow replay repeats that measurement after minLinkTestInterval, which doubles up to maxSuspension.
+	minLinkTestInterval = 15 * time.Second
 )
 
 // replayReport is sent to all peers by a member whose replay is or was slow.
@@ -35,6 +40,8 @@ type replayReport struct {
 	speed uint64
 	// hasFallenBack means that the sender could not keep up with the entries of a peer, or with the log during its own turn.
 	hasFallenBack bool
+	// hasOwnLink means that the downloads of suspended replays do not slow the sender.
+	hasOwnLink bool
 }
 
 // compareOrder is negative if m goes before other. Replays that have fallen back cannot share
@@ -56,6 +63,7 @@ func (m replayReport) writeTo(w *codec.Writer) {
 	w.WriteUint(m.committed)
 	w.WriteUint(m.speed)
 	w.WriteBool(m.hasFallenBack)
+	w.WriteBool(m.hasOwnLink)
 }
 
 // peerReplay is a peer's last replayReport, which counts until expiresAt.
@@ -67,9 +75,12 @@ type peerReplay struct {
 // replayTurn is the zero value unless the member is behind.
 type replayTurn struct {
 	isBehind bool
-	// The present period began at startedAt, with startCommitted and startFrontier. Apply has held the prefix back for blockedTime of it.
+	// isWarmedUp is set after the first period, in which the member finds the frontier and opens its window.
+	isWarmedUp bool
+	// The present period began at startedAt, with startCommitted, startFrontier and startBytes. Apply has held the prefix back for blockedTime of it.
 	startedAt, blockedTime        time.Duration
 	startCommitted, startFrontier uint64
+	startBytes                    int64
 	// The previous step was at steppedAt, and saw wasConsumerFull.
 	steppedAt       time.Duration
 	wasConsumerFull bool
@@ -83,10 +94,40 @@ type replayTurn struct {
 	report      replayReport
 	reportAt    time.Duration
 	// While isSuspended, until resumeAt at the latest, the next entryRequest is due at requestAt.
-	isSuspended         bool
-	resumeAt, requestAt time.Duration
-	suspensionCount     int
-	hasFallenBack       bool
+	// isPaused means that it also downloads nothing, because a replaying peer may share its link.
+	isSuspended, isPaused bool
+	resumeAt, requestAt   time.Duration
+	suspensionCount       int
+	hasFallenBack         bool
+	linkTest              linkTest
+}
+
+// linkTest finds out whether a replay gains from the pause of the suspended ones. The continuing replay
+// measures that, because they must all pause at once: one of many frees too little of a link to show.
+type linkTest struct {
+	// While hasOwnLink, the others download, and baseRate is the highest rate since their pause. Otherwise it is the rate before that, or 0.
+	hasOwnLink          bool
+	baseRate            float64
+	gainlessPeriodCount int
+	// The next test is due at repeatAt, which is interval after the last one.
+	repeatAt, interval time.Duration
+}
+
+// observePeriod takes the bytes per second of a period that downloads have limited.
+func (l *linkTest) observePeriod(rate float64, isSlow bool, now time.Duration) {
+	switch {
+	case l.baseRate == 0, l.hasOwnLink && isSlow && (rate*sharedLinkFactor < l.baseRate || now >= l.repeatAt):
+		l.hasOwnLink, l.baseRate, l.gainlessPeriodCount = false, rate, 0
+	case l.hasOwnLink:
+		l.baseRate = max(l.baseRate, rate)
+	case rate > l.baseRate*sharedLinkFactor:
+		l.gainlessPeriodCount = 0
+	default:
+		if l.gainlessPeriodCount++; l.gainlessPeriodCount == maxGainlessPeriodCount {
+			l.interval = min(max(2*l.interval, minLinkTestInterval), maxSuspension)
+			l.hasOwnLink, l.baseRate, l.repeatAt = true, rate, now+l.interval
+		}
+	}
 }
 
 func (p *protocol) handleReplayReport(sender *peerState, m replayReport) {
@@ -120,7 +161,7 @@ func (p *protocol) updateReplayTurn() {
 		p.finishReplayPeriod()
 	}
 	if t.hasReported && !t.isSuspended && p.isDue(t.reportAt) {
-		t.reportAt, t.report = p.now+replayReportInterval, replayReport{p.committed, t.speed, t.hasFallenBack || t.losingPeriodCount >= maxLosingPeriodCount}
+		t.reportAt, t.report = p.now+replayReportInterval, replayReport{p.committed, t.speed, t.hasFallenBack || t.losingPeriodCount >= maxLosingPeriodCount, t.linkTest.hasOwnLink}
 		p.group.sendToAll(t.report)
 	}
 	if t.isSlow {
@@ -131,29 +172,37 @@ func (p *protocol) updateReplayTurn() {
 func (p *protocol) beginReplayPeriod() {
 	t := &p.tailReader.turn
 	t.startedAt, t.blockedTime, t.startCommitted, t.startFrontier = p.now, 0, p.committed, p.frontier
+	t.startBytes = p.tailReader.replay.receivedBytes
 }
 
 func (p *protocol) finishReplayPeriod() {
 	t := &p.tailReader.turn
 	t.speed, t.isSlow = 0, false
-	if t.blockedTime < (p.now-t.startedAt)/2 {
+	if t.isWarmedUp && t.blockedTime < (p.now-t.startedAt)/2 {
 		t.speed = maxReplaySpeed
 		if p.frontier > t.startFrontier {
 			t.speed = min(logSpeed*(p.committed-t.startCommitted)/(p.frontier-t.startFrontier), maxReplaySpeed)
 		}
 		t.isSlow = t.speed < minReplaySpeed
+		if t.hasReported || t.isSlow {
+			t.linkTest.observePeriod(float64(p.tailReader.replay.receivedBytes-t.startBytes)/(p.now-t.startedAt).Seconds(), t.isSlow, p.now)
+		}
 		if t.speed > logSpeed {
 			t.losingPeriodCount = 0
 		} else if !slices.ContainsFunc(p.group.peers, p.isReplaying) {
 			t.losingPeriodCount++
 		}
 	}
-	t.hasReported, t.reportAt = t.hasReported || t.isSlow, p.now
+	t.isWarmedUp, t.hasReported, t.reportAt = true, t.hasReported || t.isSlow, p.now
 	p.beginReplayPeriod()
 }
 
 func (p *protocol) isReplaying(peer *peerState) bool {
 	return peer.replay.speed > 0 && p.now < peer.replay.expiresAt
+}
+
+func (p *protocol) mayShareLink(peer *peerState) bool {
+	return p.isReplaying(peer) && !peer.replay.hasOwnLink
 }
 
 // yieldReplay yields to no replay that loses ground while this one gains, because its link may be another one.
@@ -169,8 +218,12 @@ func (p *protocol) yieldReplay() {
 	if !mustYield {
 		return
 	}
-	duration := min(replayPeriod*time.Duration(replayCount)<<min(t.suspensionCount, maxSuspensionDoublings), maxSuspension)
+	duration := min(replayPeriod*time.Duration(max(replayCount, minSuspensionPeriodCount))<<min(t.suspensionCount, maxSuspensionDoublings), maxSuspension)
 	t.isSuspended, t.isSlow, t.speed, t.suspensionCount = true, false, 0, t.suspensionCount+1
+	t.isPaused = slices.ContainsFunc(p.group.peers, p.mayShareLink)
+	if !t.linkTest.hasOwnLink {
+		t.linkTest.baseRate = 0
+	}
 	t.resumeAt, t.requestAt = p.now+time.Duration(float64(duration)*(1+p.random.Float64())), p.now
 	p.group.sendToAll(replayReport{committed: p.committed})
 }
@@ -194,13 +247,13 @@ func (p *protocol) continueSuspension() {
 	// The source may have passed entries that it had from its group. This member then has them too, and lacks only a few below them.
 	needsTrial := isOutOfReach && !t.hasFallenBack
 	if t.hasFallenBack = t.hasFallenBack || isOutOfReach; source == nil || p.now >= t.resumeAt || needsTrial {
-		t.isSuspended = false
+		t.isSuspended, t.isPaused = false, false
 		p.beginReplayPeriod()
 		return
 	}
 	t.requestAt = p.now + heartbeatInterval
 	p.scheduleStep(t.requestAt)
-	if isOutOfReach {
+	if t.isPaused = slices.ContainsFunc(p.group.peers, p.mayShareLink); isOutOfReach || !t.isPaused {
 		return
 	}
 	var request entryRequest

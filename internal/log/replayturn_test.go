@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 )
 
@@ -143,7 +142,65 @@ func TestSlowReplaysOnSeparateLinksRunTogether(t *testing.T) {
 		for index, member := range c.members[replayWriterCount:] {
 			progress = append(progress, member.position-uint64(index)*spacing)
 		}
-		assert.Greater(knownbug.ExpectFailure(t, "10.41"), slices.Min(progress), uint64(expectedProgress), "entries of each replay: %v", progress)
+		assert.Greater(t, slices.Min(progress), uint64(expectedProgress), "entries of each replay: %v", progress)
+	})
+}
+
+func TestReplaysOnSeparateLinksPauseBriefly(t *testing.T) {
+	const memberCount, maxPauseSeconds = 6, 7
+	for _, copyCount := range []float64{0.8, 1.2} {
+		t.Run(fmt.Sprint(copyCount), func(t *testing.T) {
+			t.Parallel()
+			runReplayCluster(t, func(c replayCluster) {
+				for c.members[0].position < 1200 {
+					c.writeFor(time.Second)
+				}
+				for index := range uint64(memberCount) {
+					c.startReplay(index*100, c.newLink(copyCount))
+				}
+				var positions, pauseSeconds [memberCount]uint64
+				for range 60 {
+					c.writeFor(time.Second)
+					for index, member := range c.members[replayWriterCount:] {
+						if pauseSeconds[index]++; member.position > positions[index] {
+							positions[index], pauseSeconds[index] = member.position, 0
+						}
+					}
+					require.LessOrEqual(t, slices.Max(pauseSeconds[:]), uint64(maxPauseSeconds), "simulated seconds without an entry: %v", pauseSeconds)
+				}
+			})
+		})
+	}
+}
+
+func TestReplayNoticesThatOthersHaveJoinedItsLink(t *testing.T) {
+	t.Parallel()
+	runReplayCluster(t, func(c replayCluster) {
+		for c.members[0].position < 600 {
+			c.writeFor(time.Second)
+		}
+		link := c.newLink(1.2)
+		c.startReplay(0, link)
+		c.writeFor(10 * time.Second)
+		link.SetRates(2*replayLogRate, simlink.Unlimited)
+		for range 4 {
+			c.startReplay(400, link)
+		}
+		c.requireReplaysEnd(c.members[replayWriterCount:])
+	})
+}
+
+func TestReplaysOnTwoSharedLinksCatchUp(t *testing.T) {
+	t.Parallel()
+	runReplayCluster(t, func(c replayCluster) {
+		for c.members[0].position < 600 {
+			c.writeFor(time.Second)
+		}
+		links := []*simlink.Link{c.newLink(2), c.newLink(2)}
+		for index := range uint64(8) {
+			c.startReplay(index*20, links[index%2])
+		}
+		c.requireReplaysEnd(c.members[replayWriterCount:])
 	})
 }
 

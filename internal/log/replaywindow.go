@@ -35,10 +35,13 @@ type replayWindow struct {
 	peakBytesPerSecond float64
 	// Until slowUntil, the link limits the downloads, although GETs of the first bytes are fast.
 	slowUntil time.Duration
+	// receivedBytes is the total of all responses.
+	receivedBytes int64
 }
 
 // observeRate takes the response to any GET of an undecided position.
 func (w *replayWindow) observeRate(result fetchResult, isBlocking bool) {
+	w.receivedBytes += int64(len(result.body))
 	if len(result.body) >= flow.BulkBytes {
 		w.bytesPerSecond = float64(len(result.body)) / result.latency.Seconds()
 		if isBlocking {
@@ -93,7 +96,7 @@ func (p *protocol) isReplayLimitedByLink() bool {
 func (p *protocol) isHeldByReplayWindow(s *slot) bool {
 	w := &p.tailReader.replay
 	switch {
-	case s.isOccupied && p.tailReader.turn.isSuspended:
+	case s.isOccupied && p.tailReader.turn.isPaused:
 		return true
 	case p.isReceiving(s):
 		return true
