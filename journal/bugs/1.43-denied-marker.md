@@ -1,6 +1,6 @@
 # 1.43 A denied retirement marker blocked a start and the truncation
 
-Status: open only for two adjacent denied records. The sequential mode for log below feature version 3 was deleted, with its test.
+Status: fixed for up to seven adjacent denied records. The sequential mode for log below feature version 3 was deleted, with its test.
 
 ## Found by
 
@@ -20,7 +20,7 @@ A listed marker cancels that GET, and the comparison of checksums gives up as it
 
 After ten PUTs of a marker with status 403 or 500, the collector leaves that segment out of its step. It removes no object of it, so no object is removed before its segment's own marker is stored.
 Each sweep tries again. If the marker is new, the next step also takes the following segment, whose marker retires both. The gap is one that a crashed collector can leave too.
-The collector never advances beyond its last stored marker, so a store that denies all markers makes it skip nothing. Two adjacent new markers that are denied can therefore still stall it.
+The collector never advances beyond its last stored marker, so a store that denies all markers makes it skip nothing. Each step that stores none takes one segment more than the last, up to eight, which bounds the work while the store denies all markers.
 
 A new marker is not skipped in the part of the log that release 0.1.2 may be able to apply. Its collector takes a marker for proof of all lower ones, and would delete a segment whose pins still count as valid.
 
@@ -33,7 +33,7 @@ The skipped segment stays in the bucket, and delays each sweep by about 18 s. If
 
 `TestListedMarkerNeedsNoRead` in `internal/log/retention`, and `TestDeniedMarkersBlockNoRestore` in `internal/replica/recovery`. The original case starts in 9.5 s.
 
-For the PUT: `TestDeniedMarkerBlocksNoSweep`, `TestDeniedMarkerBlocksNoCollection` and `TestDenialOfAllMarkersSkipsNoSegment`. On MinIO, with a marker's file without permissions, 42 segments were retired in 90 s instead of 1, and `verify` passed.
+For the PUT: `TestDeniedMarkerBlocksNoSweep`, `TestDeniedMarkerBlocksNoCollection`, `TestAdjacentDeniedRetirementRecordsBlockNoCollection` and `TestDenialOfAllMarkersSkipsNoSegment`. On MinIO, with a marker's file without permissions, 42 segments were retired in 90 s instead of 1, and `verify` passed.
 `TestDeniedMarkerLeavesNoGapBelowFeatureVersion3` has the expected failure.
 
 ## Testers' runs

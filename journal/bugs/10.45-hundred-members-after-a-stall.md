@@ -37,5 +37,7 @@ About 500 writes fall into the stall itself. With this fix followers changed par
 
 **Not changed: the survey.** The registry reads only eight records in a refresh, and a busy member rewrites its own every 5-20 s, so its cache would spare few GETs.
 Skipping the records from before the last sight of the tail would spare about half, by arithmetic.
+It is not provably safe, by reading. A serving member never takes such a record for a witness by itself, but the record still counts in three ways. It limits the position of a newer, wrong record.
+Its time of the last sight of the tail refutes other records. And it becomes a proof if the log lists its position above a gap.
 
 **Tests.** `TestStoreStallSendsNoFollowerIntoTheCore`. `TestSurveysAfterAStallReadFewMemberRecords` is expected to fail: 12 members read 276 records after a stall. It shows one suspected cause, not the slow recovery.

@@ -32,6 +32,8 @@ const (
 	// maxRetirementRecordFailures rejected PUTs of a record take about 9 s.
 	maxRetirementRecordFailures = 10
 	retirementRecordRetryDelay  = 30 * time.Second
+	// maxSkippedSegmentCount bounds the work of a step while the store rejects all records.
+	maxSkippedSegmentCount = 7
 )
 
 // CollectorConfig configures a Collector.
@@ -63,8 +65,8 @@ type Collector struct {
 	logStore        *logstore.Store
 	// nextSegment bounds the segments that are known to be retired.
 	nextSegment uint64
-	// isNextRetirementRecordRejected is set if the last step could not store the record of its last segment.
-	isNextRetirementRecordRejected bool
+	// The last step could not store the retirement records of rejectedRecordCount segments from nextSegment on.
+	rejectedRecordCount uint64
 	// dueTime is when the retention of nextSegment ends, if known, or when its rejected record is tried again.
 	dueTime time.Duration
 	// The segments below observedEnd were complete at observedTime. That bounds
@@ -138,7 +140,7 @@ func (c *Collector) Collect(ctx context.Context, floor uint64) error {
 		c.config.Logger.Debug("retired segments", "first_segment", c.nextSegment, "segment_count", len(segments))
 		c.nextSegment = segments[len(segments)-1].segment + 1
 	}
-	if c.isNextRetirementRecordRejected = c.nextSegment < end; c.isNextRetirementRecordRejected {
+	if c.rejectedRecordCount = end - c.nextSegment; c.rejectedRecordCount > 0 {
 		c.dueTime = c.config.Scheduler.Now() + min(retirementRecordRetryDelay, c.config.LogRetention)
 	}
 	return c.writeTombstones(ctx)
@@ -170,10 +172,8 @@ func (c *Collector) findExpiredEnd(ctx context.Context, floorSegment uint64) (ui
 		c.observedEnd, c.observedTime = floorSegment, c.config.Scheduler.Now()
 	}
 	end := min(floorSegment, c.nextSegment+max(pageSize/size, 1))
-	if c.isNextRetirementRecordRejected {
-		// The record of the following segment retires this one too.
-		end = max(end, min(floorSegment, c.nextSegment+2))
-	}
+	// The record of the following segment retires the rejected ones too.
+	end = max(end, min(floorSegment, c.nextSegment+min(c.rejectedRecordCount, maxSkippedSegmentCount)+1))
 	// The listing runs from the last entry of the first segment to that of the last.
 	var lastEntries []logstore.ObjectInfo
 	err := c.logStore.ScanPositions(ctx, (c.nextSegment+1)*size-1, end*size-1, func(object logstore.ObjectInfo) bool {

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,13 +53,13 @@ func TestDeniedRetirementRecordBlocksNoSweep(t *testing.T) {
 }
 
 // collectBesideDeniedRetirementRecords collects three segments of pageSize positions for 5 minutes, during
-// which the store denies the PUTs under deniedPrefix.
-func (f fixture) collectBesideDeniedRetirementRecords(ctx context.Context, deniedPrefix string) *Collector {
+// which the store denies the PUTs under deniedPrefixes.
+func (f fixture) collectBesideDeniedRetirementRecords(ctx context.Context, deniedPrefixes ...string) *Collector {
 	collector := f.newChecksumCollector(ctx, 3*pageSize)
 	collector.logStore = f.newLogStore(f.client, pageSize)
 	client := collector.config.Store.(*simstore.Client)
 	client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
-		if operation == simstore.OperationPut && strings.HasPrefix(key, deniedPrefix) {
+		if operation == simstore.OperationPut && slices.ContainsFunc(deniedPrefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
 			return &simstore.Outcome{DropRequest: true, Err: objectstore.ErrAccessDenied}
 		}
 		return nil
@@ -83,6 +84,16 @@ func TestDeniedRetirementRecordBlocksNoCollection(t *testing.T) {
 			expectedKeys = append(expectedKeys, logformat.FormatKey(position))
 		}
 		require.Equal(t, expectedKeys, f.bucket.ListKeys(logformat.KeyPrefix))
+		f.runSweep(ctx, collector, 3*pageSize)
+		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
+	})
+}
+
+func TestAdjacentDeniedRetirementRecordsBlockNoCollection(t *testing.T) {
+	runFixture(t, 1, func(ctx context.Context, f fixture) {
+		collector := f.collectBesideDeniedRetirementRecords(ctx, logstore.FormatRetirementKey(0), logstore.FormatRetirementKey(1))
+		require.Equal(t, []string{logstore.FormatRetirementKey(2)}, f.bucket.ListKeys(logstore.RetirementPrefix))
+		require.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 2*pageSize, "the entries of the denied segments, and the last one")
 		f.runSweep(ctx, collector, 3*pageSize)
 		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
 	})
