@@ -19,6 +19,7 @@ const suspectConnectionTimeout = 500 * time.Millisecond
 // balancer drops all of them at once without a reset, and net/http would spend one request's timeout on each.
 type connectionTracker struct {
 	client Doer
+	dials  dialLimiter
 
 	mutex       sync.Mutex
 	connections map[*trackedConnection]struct{}
@@ -28,6 +29,8 @@ type connectionTracker struct {
 type trackedConnection struct {
 	bufferedConnection
 	tracker *connectionTracker
+	// onFirstByte is nil once it has been called. Only Read uses it.
+	onFirstByte func()
 	// The tracker's mutex guards these. requestCount can be 2, because net/http may report a reuse before the release.
 	requestCount int
 	lastUseTime  time.Time
@@ -39,11 +42,16 @@ func newConnectionTracker(build BuildFunc) *connectionTracker {
 		ConfigureTransport(transport)
 		dial := transport.DialContext
 		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialTime, err := tracker.dials.waitForSlot()
+			if err != nil {
+				return nil, err
+			}
 			dialed, err := dial(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}
 			connection := &trackedConnection{bufferedConnection: bufferedConnection{Conn: dialed}, tracker: tracker, lastUseTime: time.Now()}
+			connection.onFirstByte = func() { tracker.dials.observeFirstByte(dialTime) }
 			tracker.mutex.Lock()
 			defer tracker.mutex.Unlock()
 			if tracker.isClosed { // net/http continues a dial after its request is canceled.
@@ -60,8 +68,10 @@ func newConnectionTracker(build BuildFunc) *connectionTracker {
 func (t *connectionTracker) Do(request *http.Request) (*http.Response, error) {
 	var current atomic.Pointer[trackedConnection]
 	var wasIdle atomic.Bool
+	var sentAt atomic.Pointer[time.Time]
 	trace := &httptrace.ClientTrace{
 		GotConn: func(info httptrace.GotConnInfo) {
+			sentAt.Store(new(time.Now()))
 			current.Store(unwrapConnection(info.Conn))
 			wasIdle.Store(info.WasIdle)
 			current.Load().addRequests(1)
@@ -79,7 +89,11 @@ func (t *connectionTracker) Do(request *http.Request) (*http.Response, error) {
 		}
 	})
 	defer timer.Stop()
-	return t.client.Do(paceBody(request.WithContext(httptrace.WithClientTrace(request.Context(), trace))))
+	response, err := t.client.Do(paceBody(request.WithContext(httptrace.WithClientTrace(request.Context(), trace))))
+	if sentAt := sentAt.Load(); err == nil && sentAt != nil {
+		t.dials.observeResponse(*sentAt)
+	}
+	return response, err
 }
 
 // closeIdleConnections closes the connections that have been idle since before cutoff.
@@ -114,6 +128,15 @@ func (c *trackedConnection) addRequests(count int) {
 	defer c.tracker.mutex.Unlock()
 	c.requestCount += count
 	c.lastUseTime = time.Now()
+}
+
+func (c *trackedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 && c.onFirstByte != nil {
+		c.onFirstByte()
+		c.onFirstByte = nil
+	}
+	return count, err
 }
 
 func (c *trackedConnection) Close() error {
