@@ -77,10 +77,11 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		if err != nil || usage.TotalBytes == 0 {
 			continue // The database reports a directory that fails.
 		}
+		var supersededBytes int64
 		if g != nil {
-			unallocatedBytes = g.GetDownloadProgress().UnallocatedBytes
+			unallocatedBytes, supersededBytes = g.GetDownloadProgress().UnallocatedBytes, g.getSupersededBytes()
 		}
-		availableBytes, reserveBytes := m.config.getAvailableBytes(usage)-unallocatedBytes, getDiskReserve(int64(usage.TotalBytes), databaseBytes)
+		availableBytes, reserveBytes := m.config.getAvailableBytes(usage)-unallocatedBytes+supersededBytes, getDiskReserve(int64(usage.TotalBytes), databaseBytes)
 		// A shortage ends only well above the reserve, also after a restart, so that it does not flap.
 		wasShort := m.disk.isShort.Load()
 		isShort := availableBytes < reserveBytes || (wasShort || g != nil && g.State().HasDiskAlarm()) && availableBytes < reserveBytes*5/4
@@ -101,7 +102,7 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 			}
 			m.createBallast(databaseBytes)
 		} else {
-			m.logger.Info("the disk has enough space again", "available_bytes", availableBytes)
+			m.logger.Info("the disk has enough space again", "available_bytes", availableBytes, "superseded_bytes", supersededBytes)
 			m.releaseBallast()
 		}
 	}

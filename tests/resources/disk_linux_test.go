@@ -166,3 +166,31 @@ func TestAlarmFreesDiskSpaceOnAnIdleLog(t *testing.T) {
 	})
 	testassert.WaitUntil(t, "the member has space", func() bool { return readMetric(t, member, "disk_short")+readMetric(t, member, "alarms") == 0 })
 }
+
+func TestAlarmEndsAfterTheDeletionOfTheNewestRevision(t *testing.T) {
+	cluster := startOnSmallDisks(t, testcluster.Options{MemberCount: 2})
+	client := cluster.NewClient()
+	putValues(t, client, 400, 256<<10)
+	for _, member := range cluster.Members {
+		member.Stop() // It flushes the memtables.
+		member.Restart()
+		fillDisk(t, member, 30*mebibyte)
+	}
+	testassert.WaitUntil(t, "the alarm refuses puts", func() bool {
+		_, err := client.Put(t.Context(), "probe", "value")
+		return errors.Is(err, rpctypes.ErrNoSpace)
+	})
+	testassert.RequireOK(client.Delete(t.Context(), "data/", clientv3.WithPrefix()))(t)
+	waitForPut(t, client)
+	testassert.WaitUntil(t, "the space of the deleted values is free", func() bool {
+		for _, member := range cluster.Members {
+			var usage syscall.Statfs_t
+			require.NoError(t, syscall.Statfs(member.DataDirectory, &usage))
+			if int64(usage.Bavail)*usage.Bsize < 100*mebibyte || readMetric(t, member, "disk_short")+readMetric(t, member, "alarms") > 0 {
+				return false
+			}
+		}
+		return true
+	})
+	requireDatabaseKept(t, cluster.Members...)
+}
