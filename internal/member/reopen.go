@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state/mvcc"
@@ -51,5 +50,20 @@ func (m *member) waitToReopen(ctx context.Context, backoff *reopenBackoff, cause
 		m.restoreCount.Add(1)
 		m.logger.Warn("restoring from a checkpoint", "reason", cause, "delay", delay)
 	}
-	return scheduler.System{}.Sleep(ctx, delay)
+	return m.disk.waitForDelayOrSpace(ctx, delay)
+}
+
+// waitForDelayOrSpace returns after delay, or earlier once a shortage of the disk ends. It ignores one
+// that ends within minReopenDelay: the failed generation has freed that space, and the next would fill it again.
+func (d *diskState) waitForDelayOrSpace(ctx context.Context, delay time.Duration) error {
+	deadline := time.Now().Add(delay)
+	isRunning := sleep(ctx, minReopenDelay)
+	for wasShort := false; isRunning && time.Now().Before(deadline); isRunning = sleep(ctx, min(diskSampleInterval, time.Until(deadline))) {
+		isShort := d.isShort.Load()
+		if wasShort && !isShort {
+			break
+		}
+		wasShort = isShort
+	}
+	return ctx.Err()
 }
