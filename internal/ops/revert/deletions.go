@@ -11,10 +11,13 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/ops/history"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 )
@@ -54,11 +57,6 @@ func startDeletionTracker(ctx context.Context, options *Options, baseRevision in
 // catchUp returns the current revision, once the tracker has reached it. Its watch may be on a member that lags.
 func (t *deletionTracker) catchUp(ctx context.Context) (int64, error) {
 	current, err := t.options.readRevision(ctx)
-	for attemptCount := 1; isTransient(err) && attemptCount < maxAttemptCount; attemptCount++ {
-		if err = (scheduler.System{}).Sleep(ctx, retryDelay); err == nil {
-			current, err = t.options.readRevision(ctx)
-		}
-	}
 	if err != nil {
 		return 0, err
 	}
@@ -171,6 +169,25 @@ func (t *deletionTracker) watchDeletions(ctx context.Context, baseRevision int64
 
 // replayDeletions adds the deletions after a compacted revision. It returns at the end of the log.
 func (t *deletionTracker) replayDeletions(ctx context.Context, baseRevision int64) error {
+	for attemptCount := 1; ; attemptCount++ {
+		err := t.listDeletions(ctx, baseRevision)
+		// A member may still run the replay of the attempt before.
+		isRetryable := isTransient(err) || errors.Is(err, objectstore.ErrUnavailable) || status.Code(err) == codes.ResourceExhausted
+		if !isRetryable || attemptCount == maxAttemptCount {
+			return err
+		}
+		slog.Warn("repeating the replay for later deletions", "error", err)
+		if err := (scheduler.System{}).Sleep(ctx, retryDelay); err != nil {
+			return err
+		}
+		// A default read waits for a member and the store, whereas a replay fails at once.
+		if _, err := t.options.readRevision(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *deletionTracker) listDeletions(ctx context.Context, baseRevision int64) error {
 	o := t.options
 	sources := history.Sources{Client: o.Client, Bucket: o.Source, Directory: o.Directory, OlderChanges: adminpb.ChangesRequest_REPLAY}
 	return history.List(ctx, sources, history.Query{Filter: replay.Filter{Keys: o.Keys}, FirstRevision: baseRevision + 1, Visit: func(change history.Change) error {

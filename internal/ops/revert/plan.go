@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/ops/replay"
 )
 
@@ -101,6 +102,11 @@ func NewPlan(ctx context.Context, options Options) (_ *Plan, err error) {
 
 func (o *Options) readRevision(ctx context.Context) (int64, error) {
 	response, err := o.Client.Get(ctx, string(o.Keys.Key), clientv3.WithCountOnly())
+	for attemptCount := 1; isTransient(err) && attemptCount < maxAttemptCount; attemptCount++ {
+		if err = (scheduler.System{}).Sleep(ctx, retryDelay); err == nil {
+			response, err = o.Client.Get(ctx, string(o.Keys.Key), clientv3.WithCountOnly())
+		}
+	}
 	if err != nil {
 		return 0, fmt.Errorf("read the current revision: %w", err)
 	}
