@@ -1,6 +1,6 @@
 # 2.23 A waiting Lock loses its turn when its token is revoked
 
-Status: fixed for a caller with its own lease that logs in within 2 s
+Status: open; two attempts failed
 
 ## Found by
 
@@ -16,15 +16,10 @@ The member refuses the call at its turn, and withdraws its key. `clientv3` logs 
 
 ## Fix
 
-The member still refuses the call at its turn, but withdraws the key of a `clientv3` caller 2 s later (`internal/api/lock/relogin.go`). The repetition joins the key, and owns the lock at once.
-A caller that has lost its access is never told that its key is the owner, and a late withdrawal is one that the protocol already allows.
+None. At its turn, a caller that will log in again and one with a leaked token are the same to the member.
+Returning the key gives the lock to a revoked token. Keeping it for a repetition makes a refused caller the owner, for as long as a login may take.
 
-Each waiter of such a user would delay the lock in turn. So after a wait that no repetition has used, that member makes none for a minute.
-A call without a lease gets a new one with each repetition, and so has nothing to keep.
-
-## Failed attempt
-
-An earlier one refused the call earlier: each waiter checked its token every second, and after a refusal its key stayed in the queue until its turn, so that the repetition could join it.
+An attempt refused the call earlier: each waiter checked its token every second, and after a refusal its key stayed in the queue until its turn, so that the repetition could join it.
 In a test of one member, 900 waiters logged in and put their keys again within 8 s. It was undone for two reasons:
 
 - The refused call's put kept the key after the repetition was cancelled, so a caller that had left stayed a candidate, outside the limit on waiters. Without the change that key was deleted.
@@ -32,13 +27,15 @@ In a test of one member, 900 waiters logged in and put their keys again within 8
 
 A repetition cannot take over that put, because `clientv3` sends nothing that tells it from another call with the same lease.
 
+A second attempt (ed9e7577) refused the call at its turn, and withdrew its key 2 s later. It was undone because it gave a lock two holders ([42.2](42.2-late-withdrawal-deletes-holder.md)).
+
 ## Cost
 
-The waiters of a user who has lost access delay a lock by about 2 s for each member. If the member is killed in those 2 s, the key stays until its lease ends, as in 9.9.
+None.
 
 ## Test
 
-`TestWaiterKeepsItsTurnWhenItsTokenEnds` and `TestWaiterThatCannotLogInLosesItsKey` in `internal/api`.
+`TestWaiterKeepsItsTurnWhenItsTokenEnds` in `internal/api` is expected to fail.
 
 ## Testers' runs
 

@@ -60,8 +60,8 @@ func (s *Service) acquireOwnership(ctx context.Context, name []byte, leaseID int
 	if err != nil {
 		return nil, nil, err
 	}
-	creationID, hasOwnLease := attempts.grantID, leaseID != 0
-	if !hasOwnLease {
+	creationID := attempts.grantID
+	if leaseID == 0 {
 		granted, err := s.config.Server.ProposeAsCaller(ctx, command.Command{RequestID: attempts.grantID, LeaseGrant: &pb.LeaseGrantRequest{TTL: defaultSessionTTL}})
 		if err != nil {
 			return nil, nil, err
@@ -90,10 +90,6 @@ func (s *Service) acquireOwnership(ctx context.Context, name []byte, leaseID int
 		return nil, nil, err
 	}
 	owner, header, err := s.waitForOwnership(ctx, getCandidateRange(name), candidate{call.createRevision, string(put.Key)})
-	if hasOwnLease && call.creation == nil && s.expectsRepetition(ctx, err) {
-		call.withdrawAfterLogin()
-		return nil, nil, err
-	}
 	if err == nil && call.creation != nil {
 		err = call.RecordReturn()
 	}

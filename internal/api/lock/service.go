@@ -7,8 +7,6 @@ package lock
 import (
 	"context"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -76,8 +74,6 @@ type Config struct {
 type Service struct {
 	config     Config
 	candidates candidateTrackers
-	// unusedLoginWaitAt is when withdrawAfterLogin last deleted a key, or nil.
-	unusedLoginWaitAt atomic.Pointer[time.Time]
 }
 
 // NewService returns a service without background tasks.
