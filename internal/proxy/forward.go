@@ -128,13 +128,7 @@ func (p *proxy) forwardUnary(ctx context.Context, target method, decode func(any
 		}
 		return response, p.runLongCall(ctx, invoke)
 	case *pb.AuthenticateRequest:
-		login := invoke
-		if getCaller(ctx).isReadOnly {
-			login = func(call forwardedCall) error {
-				return invokeStaleLogin(call, request, response.(*pb.AuthenticateResponse), invoke)
-			}
-		}
-		if err := convertTimeout(ctx, p.runLongCall(callCtx, login)); !errors.Is(err, rpctypes.ErrGRPCStopped) && !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		if err := convertTimeout(ctx, p.runLongCall(callCtx, invoke)); !errors.Is(err, rpctypes.ErrGRPCStopped) && !errors.Is(err, rpctypes.ErrGRPCTimeout) {
 			return response, err
 		}
 		// clientv3 ends its watches if the login that resumes them fails with one of etcd's errors.

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/client"
-	"github.com/nilvane/tailrace/internal/api/adminpb"
 )
 
 const (
@@ -117,11 +116,8 @@ func (c *forwardedCall) dropLeaderRequirement() {
 	}
 }
 
-// convertError gives an anonymous caller the error that it would get without anonymousToken. It also forgets the login of a refused token.
+// convertError gives an anonymous caller the error that it would get without anonymousToken.
 func (c forwardedCall) convertError(err error) error {
-	if errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(err, adminpb.ErrTokenKeyReplaced) {
-		getCaller(c.ctx).lastLogin.Store(nil)
-	}
 	if c.token == "" && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 		return rpctypes.ErrGRPCUserEmpty
 	}

@@ -9,7 +9,6 @@ import (
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/api/clientport"
@@ -55,7 +54,6 @@ type caller struct {
 	listenURL string
 	// isReadOnly is set at one of --listen-stale-read-urls.
 	isReadOnly bool
-	lastLogin  atomic.Pointer[acceptedLogin]
 }
 
 // callerConn is a connection whose first bytes were read to select its server.
@@ -114,7 +112,7 @@ func (p *proxy) acceptConnections(ctx context.Context, source port, isReadOnly b
 			time.Sleep(acceptRetryInterval)
 			continue
 		}
-		go routeConnection(conn, &caller{Addr: conn.LocalAddr(), number: p.callerCount.Add(1), listenURL: source.url, isReadOnly: isReadOnly}, grpcQueue, httpQueue)
+		go routeConnection(conn, &caller{conn.LocalAddr(), p.callerCount.Add(1), source.url, isReadOnly}, grpcQueue, httpQueue)
 	}
 }
 
