@@ -19,7 +19,7 @@ import (
 
 func TestRefusalForSpaceIsDefiniteOnlyIfItHolds(t *testing.T) {
 	ctx, settings := startTest(t), command.DefaultSettings()
-	settings.QuotaBytes = 1<<20
+	settings.QuotaBytes = 1 << 20
 	settings.PrefixQuotas = settings.PrefixQuotas.Update(map[string]int64{"a/": 1000})
 	c := testcluster.Start(t, testcluster.Options{MemberCount: 1, Settings: settings})
 	direct, proxied := c.NewClient(), c.StartProxy(c.Endpoints()).NewClient()
