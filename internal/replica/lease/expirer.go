@@ -231,12 +231,14 @@ func (e *Expirer) selectProbe(rank time.Duration) probeKind {
 	// A tick follows a barrier. Otherwise it could log the unnoticed start of an outage as serving time.
 	isNearTick := e.getTimeSinceTick()+pollInterval-rank*rankDelay >= e.timers.getTickInterval()
 	needsVacancy := e.appliedAt > e.bounds.reached.At && now-e.bounds.reached.At > maxVacancyAge
+	// The first grant needs a recent vacancy too.
+	isLogBusy := e.bounds.reached.At != unknownTime && e.appliedAt-e.bounds.reached.At > maxVacancyAge
 	switch {
 	case e.timers.activation.IsPending:
 		return probeActivation
 	case e.isExpiryDue(rank), isNearDeadline && now-e.appliedAt >= writeProbeInterval+rank*writeProbeRankDelay:
 		return probeWrite
-	case isNearDeadline, isNearTick, len(e.timers.timers) > 0 && (needsVacancy || e.timers.serving.isStoreSlow()):
+	case isNearDeadline, isNearTick, isLogBusy, len(e.timers.timers) > 0 && (needsVacancy || e.timers.serving.isStoreSlow()):
 		return probeBarrier
 	}
 	return probeNone

@@ -10,8 +10,8 @@ import (
 const (
 	// responseMargin is the part of expiryMargin that a request may use up in the member.
 	responseMargin = 400 * time.Millisecond
-	// maxVacancyAge is the age of the newest Vacancy from which a member with leases passes a
-	// barrier. While the log is idle that is unnecessary: it reads the tail once a second.
+	// maxVacancyAge is the age of the newest Vacancy from which a member passes a barrier, also before
+	// the first lease. While the log is idle that is unnecessary: it reads the tail once a second.
 	maxVacancyAge = time.Second
 
 	// dateResolution is that of the store's Date header.

@@ -42,6 +42,22 @@ func TestRemainingTimeIsALowerBoundWhateverTheDate(t *testing.T) {
 	}
 }
 
+// A busy log gets no polls of its tail.
+func TestFirstLeaseOfABusyClusterHasItsWholeTTL(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		for range 100 {
+			c.commit(command.Command{Put: &pb.PutRequest{Key: []byte("key")}})
+			c.sleep(200 * time.Millisecond)
+		}
+		c.grantLeases(1, 60)
+		end := c.sim.Now() + time.Minute
+		c.sleep(100 * time.Millisecond)
+		for _, m := range c.members {
+			c.requireRemainingTime(m, 1, end, 2*time.Second)
+		}
+	})
+}
+
 func TestAgesOutlastTheReplacementOfAllMembers(t *testing.T) {
 	const leaseCount, ttl = 2*maxAnswerAges + 10, time.Hour
 	runCluster(t, 2, func(c *cluster) {
