@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/dev/devstore"
+	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/ops/inspect"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
@@ -54,4 +55,25 @@ func TestUnreachableEarlierLogStoreIsNoGap(t *testing.T) {
 	assert.Contains(t, f.requireSuccess("status", "--store", targetURL), "INCOMPLETE")
 	assert.Contains(t, f.requireFailure("log", "key/1", "--store", targetURL), "may lack earlier entries")
 	f.restartMember(targetURL)
+}
+
+func TestSecondMoveNeedsNoTruncatedLogStore(t *testing.T) {
+	f := startMoveStore(t)
+	f.requireSuccess("init", "--segment-size", "16", "--recovery-window", "0")
+	f.member = testcluster.Start(t, testcluster.Options{
+		MemberCount: 1, InitializedStore: f.store, ServeFlags: []string{"--checkpoint-interval", "300ms", "--log-retention", "1s"},
+	}).Members[0]
+	f.putKeys(1, "value")
+	f.requireSuccess(formatMove(sourceURL, targetURL, formatLogFlag(logURLA))...)
+	f.putKeys(2*logformat.ClaimWindow, "value")
+	f.requireSuccess("log-stores", logURLB, "--store", targetURL)
+	testassert.WaitUntil(t, "the first log store is truncated", func() bool {
+		f.putKeys(5, "value")
+		return len(f.listKeys(logURLA, logformat.KeyPrefix)) == 0
+	})
+	f.store.UpdateFaults(t, func(faults *devstore.Faults) {
+		faults.Buckets = map[string]*devstore.Faults{"log-a": {Outages: map[string]devstore.Failure{"*": devstore.FailureError}}}
+	})
+	f.requireSuccess(formatMove(targetURL, targetURL+"-last")...)
+	f.restartMember(targetURL + "-last")
 }

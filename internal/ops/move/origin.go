@@ -47,7 +47,7 @@ func (c *logCopier) fillOriginWindow(ctx context.Context) error {
 func (c *logCopier) copyOriginWindow(ctx context.Context, end uint64) error {
 	nextPosition := c.nextPosition
 	first, _ := c.getOriginWindow()
-	c.nextPosition = min(first, nextPosition)
+	c.nextPosition = min(max(first, c.nextSegment*c.target.SegmentSize()), nextPosition) // The log stores of retired segments may be gone.
 	err := c.copyBelow(ctx, end)
 	c.nextPosition = max(c.nextPosition, nextPosition)
 	return c.addOriginAdvice(err)
