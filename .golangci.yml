@@ -25,7 +25,7 @@ linters:
         member-layer:
           files: ["**/internal/member/**", "!$test"]
           list-mode: lax
-          allow: [github.com/nilvane/tailrace/internal/ops/archive, github.com/nilvane/tailrace/internal/ops/move]
+          allow: [github.com/nilvane/tailrace/internal/ops/archive]
           deny:
             - pkg: github.com/nilvane/tailrace/internal/dev
             - pkg: github.com/nilvane/tailrace/internal/proxy

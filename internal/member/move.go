@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,7 +18,6 @@ import (
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/retry"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
-	opsmove "github.com/nilvane/tailrace/internal/ops/move"
 	"github.com/nilvane/tailrace/internal/replica/audit"
 )
 
@@ -27,8 +25,6 @@ const (
 	// The polls for an activation slow down to cutOverPollInterval after activationWarningInterval.
 	activationPollInterval    = 20 * time.Millisecond
 	activationWarningInterval = 10 * time.Second
-	// finishDelay is far longer than a cut-over.
-	finishDelay = 10 * time.Second
 	// followHoldTimeout is how long clients' new connections wait after a seal. gRPC's own timeout is 20 s.
 	followHoldTimeout = 10 * time.Second
 	sealCheckInterval = 2 * time.Second
@@ -260,12 +256,7 @@ func newFollowError(source objectstore.Location, move cluster.Move, cause error)
 		"(restart it with that --store, and with the endpoint and credentials for it): %w", source, move.TargetURL, cause)
 }
 
-func (m *member) waitForActivation(ctx context.Context, move cluster.Move, target objectstore.Backend) (cluster.Identity, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	var finisher sync.WaitGroup
-	defer finisher.Wait()
-	defer cancel()
-	finisher.Go(func() { m.finishMove(ctx, target) })
+func (m *member) waitForActivation(ctx context.Context, move cluster.Move, target objectstore.Store) (cluster.Identity, error) {
 	for interval, warnedAt := activationPollInterval, time.Now(); ; {
 		identity, err := cluster.LoadMoveTarget(ctx, target, move)
 		if !errors.Is(err, cluster.ErrAwaitingMove) && !errors.Is(err, objectstore.ErrUnavailable) {
@@ -277,20 +268,6 @@ func (m *member) waitForActivation(ctx context.Context, move cluster.Move, targe
 		}
 		if err := (scheduler.System{}).Sleep(ctx, interval); err != nil {
 			return cluster.Identity{}, err
-		}
-	}
-}
-
-// finishMove stands in for a command that has ended after its seal. Any number of processes may run a move at once.
-// The delay lets a running command finish first, and its random part keeps most members from joining in.
-func (m *member) finishMove(ctx context.Context, target objectstore.Backend) {
-	config := opsmove.Config{Source: m.store, Target: target, OpenSourceLog: m.logBuckets.OpenBucket, OpenTargetLog: m.logBuckets.OpenBucket, Logger: m.logger}
-	for (scheduler.System{}).Sleep(ctx, finishDelay+rand.N(finishDelay)) == nil {
-		m.logger.Warn("finishing the move, which its command has not done", "target", target.Location().String())
-		if err := opsmove.FinishSealed(ctx, config); err == nil {
-			return
-		} else if ctx.Err() == nil {
-			m.logger.Warn("this member cannot finish the move (repeat `tailrace move`)", "error", err)
 		}
 	}
 }

@@ -1,19 +1,23 @@
 # 11.15 A move that is interrupted after its seal leaves the cluster down
 
-Status: fixed for members that can follow the move. It was a documented limit of 0.4.
+Status: partly fixed. It was a documented limit of 0.4.
 
-**Cause.** Only the command copied the last entries and activated the target.
+**Cause.** Only the command copies the last entries and activates the target.
 
 **Fix.** From the seal to the activation, the command defers `SIGINT`, `SIGTERM` and `SIGHUP`.
-After `SIGKILL`, or the loss of its host, a member that has waited for 10-20 s runs the command's remaining steps itself, and ends them once anyone has activated the target.
 
-The first argument against that was that a member would need the whole copier, and would have to reach both prefixes with one set of endpoints.
-But a member that waits for the activation has read the seal and the move's reservation already, and the protocol has always allowed concurrent commands.
-A member never begins a move, reserves a prefix or chooses log stores. It only acts on a seal, which cannot be undone.
+**Open.** After `SIGKILL`, or the loss of the command's host or network, the cluster serves nothing until the command is repeated. Nothing is lost.
+Members could finish the move, but each would need the whole copier, and would have to reach the source and the target with one set of endpoints. That was not tried.
 
-**Cost.** `member` imports `ops/move`. Members may join a cut-over that takes over 10 s, and then copy the same objects.
+**Tests.** `TestSignalAfterSealLetsMoveFinish` in `tests/operations`. The expected failure is `TestMembersFinishMoveThatIsKilledAfterSeal`.
 
-**Limits.** If no member can follow, or none may write in the source, the command must still be repeated. Like that repetition, a member trusts the copies from before the seal.
-So it would activate a target whose deletion an operator has begun after the seal, and not with `reservation.json`.
+## An attempt that was undone
 
-**Tests.** `TestSignalAfterSealLetsMoveFinish` and `TestMembersFinishMoveThatIsKilledAfterSeal` in `tests/operations`.
+In f00aed4a, a member that had waited 10-20 s for the activation ran the command's remaining steps itself. The protocol allows concurrent commands, and the test passed. An independent model's check found:
+
+| ID | Trigger | Effect |
+|---|---|---|
+| 44.2 (P1) | An operator deletes leftover seals in the target, as the error of [37.2](37.2-sealed-move-into-leftover-seals.md) advises | A member activates the target midway, and the rest of the deletion removes 34-35 acknowledged entries (3 of 3 runs) |
+| 44.3 (P2) | A healthy cut-over takes over 10 s | Every member uploads the same entries: 128 s and 817 MB with seven members, against 28 s |
+
+Waiting while the target's log grows would cure the second. The first remains for any deletion in the target, because nothing tells a member that an operator is at work there. An outage that one command ends is the lesser fault.

@@ -18,6 +18,7 @@ import (
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/teststore"
@@ -43,7 +44,7 @@ func (l *lockedText) String() string {
 }
 
 // signalSealedMove sends signal to a move of the member's release that has sealed the source, and returns its output once it has ended.
-func (f *moveFixture) signalSealedMove(signal syscall.Signal, flags ...string) string {
+func (f *moveFixture) signalSealedMove(signal syscall.Signal) string {
 	var output lockedText
 	sealed := make(chan struct{})
 	reportSeal := sync.OnceFunc(func() { close(sealed) })
@@ -54,7 +55,6 @@ func (f *moveFixture) signalSealedMove(signal syscall.Signal, flags ...string) s
 		reportSeal()
 		return http.StatusServiceUnavailable
 	}))...)
-	command.Args = append(command.Args, flags...)
 	command.Path, command.Stdout, command.Stderr = f.member.Executable, io.Discard, &output
 	require.NoError(f.t, command.Start())
 	exited := make(chan error, 1)
@@ -80,16 +80,14 @@ func TestSignalAfterSealLetsMoveFinish(t *testing.T) {
 }
 
 func TestMembersFinishMoveThatIsKilledAfterSeal(t *testing.T) {
-	for name, flags := range map[string][]string{"one bucket": nil, "mirror": {formatLogFlag(logURLC, logURLD)}} {
-		t.Run(name, func(t *testing.T) {
-			f := startMoveFixture(t)
-			f.signalSealedMove(syscall.SIGKILL, flags...)
-			testassert.WaitUntil(t, "the member has followed", func() bool { return strings.Contains(f.member.ReadLog(), "the cluster has moved") })
-			f.putKeys(1, "value")
-			f.requireSuccess(formatMove(sourceURL, targetURL)...)
-			f.restartMember(targetURL)
-		})
-	}
+	f := startMoveFixture(t)
+	f.signalSealedMove(syscall.SIGKILL)
+	testassert.WaitUntil(t, "the member has waited for the activation", func() bool {
+		return strings.Contains(f.member.ReadLog(), "serves nothing until its move has finished") || len(f.listKeys(targetURL, cluster.IdentityKey)) > 0
+	})
+	assert.NotEmpty(knownbug.ExpectFailure(t, "11.15"), f.listKeys(targetURL, cluster.IdentityKey))
+	f.requireSuccess(formatMove(sourceURL, targetURL)...)
+	f.restartMember(targetURL)
 }
 
 // createSeal writes a seal of move at the first vacant position of the log at sourceURL.

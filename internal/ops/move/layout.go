@@ -37,14 +37,6 @@ func (p *Plan) decideLayout(ctx context.Context, target objectstore.Store, moveI
 
 // loadLayout returns objectstore.ErrNotFound until a command has decided the layout. It fails if that has other log stores than this command.
 func (p *Plan) loadLayout(ctx context.Context) (cluster.LogLayout, error) {
-	layout, err := p.readLayout(ctx)
-	if urls := p.listLogStoreURLs(); err == nil && !slices.Equal(urls, layout.ListURLs()) {
-		return cluster.LogLayout{}, fmt.Errorf("this move has begun with --log-store %q, not %q (repeat it with those)", layout.ListURLs(), urls)
-	}
-	return layout, err
-}
-
-func (p *Plan) readLayout(ctx context.Context) (cluster.LogLayout, error) {
 	body, err := retry.GetBounded(ctx, p.config.Target, layoutKey)
 	if err != nil {
 		return cluster.LogLayout{}, err
@@ -55,6 +47,9 @@ func (p *Plan) readLayout(ctx context.Context) (cluster.LogLayout, error) {
 	}
 	if stored.FormatVersion != layoutFormatVersion {
 		return cluster.LogLayout{}, fmt.Errorf("%s has format version %d, expected %d (upgrade tailrace)", layoutKey, stored.FormatVersion, layoutFormatVersion)
+	}
+	if urls := p.listLogStoreURLs(); !slices.Equal(urls, stored.Log.ListURLs()) {
+		return cluster.LogLayout{}, fmt.Errorf("this move has begun with --log-store %q, not %q (repeat it with those)", stored.Log.ListURLs(), urls)
 	}
 	return stored.Log, nil
 }

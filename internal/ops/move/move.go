@@ -70,9 +70,8 @@ type Plan struct {
 	Source *replay.Source
 	// origin is the zero value until the target is activated.
 	origin cluster.Origin
-	// layout is that of the target while the log is copied. Unless hasLayout, config.LogStores decides it.
-	layout    cluster.LogLayout
-	hasLayout bool
+	// layout is that of the target while the log is copied.
+	layout cluster.LogLayout
 	// sealedAt is when this command began to seal the source, or zero.
 	sealedAt time.Time
 	sealed   sealedSection
@@ -81,21 +80,6 @@ type Plan struct {
 
 // NewPlan checks the source and tests the target. It leaves no object in either.
 func NewPlan(ctx context.Context, config Config) (*Plan, error) {
-	p, err := openPlan(ctx, config)
-	if err != nil || p.IsComplete() || p.Source.SealPosition != 0 { // After the seal, the checks have passed before, and writes are waiting.
-		return p, err
-	}
-	// A concurrent command may have decided or completed a move, after which any check can fail.
-	if err := p.runChecks(ctx); err != nil {
-		if outcomeErr := p.loadOutcome(ctx); outcomeErr != nil || !p.IsComplete() {
-			return nil, cmp.Or(outcomeErr, err)
-		}
-	}
-	return p, nil
-}
-
-// openPlan reads how far the move has come.
-func openPlan(ctx context.Context, config Config) (*Plan, error) {
 	source, err := replay.OpenSource(ctx, config.Source, config.Source, config.getSourceLogOptions(mirror.RoleReader), config.Logger)
 	if err == nil {
 		err = source.Identity.Log.CheckStoreURL(config.Source.Location())
@@ -109,6 +93,15 @@ func openPlan(ctx context.Context, config Config) (*Plan, error) {
 	}
 	if source.LogLoss != nil {
 		return nil, fmt.Errorf("%w: %w", errDamagedSource, source.LogLoss)
+	}
+	if source.SealPosition != 0 {
+		return p, nil // The checks have passed before, and writes are waiting.
+	}
+	// A concurrent command may have decided or completed a move, after which any check can fail.
+	if err := p.runChecks(ctx); err != nil {
+		if outcomeErr := p.loadOutcome(ctx); outcomeErr != nil || !p.IsComplete() {
+			return nil, cmp.Or(outcomeErr, err)
+		}
 	}
 	return p, nil
 }
@@ -180,15 +173,11 @@ func (p *Plan) Run(ctx context.Context) error {
 
 func (p *Plan) runSteps(ctx context.Context) error {
 	defer p.sealed.leaveSection()
-	target, reserve := p.config.Target, cluster.ReserveForMove
 	if p.Source.SealPosition != 0 {
 		p.sealed.enterSection()
-		reserve = cluster.FindMoveReservation
 	}
-	reservation, moveID, err := reserve(ctx, target, p.Source.Identity.ClusterID, p.config.Source.Location().String())
-	if err == nil && moveID == 0 {
-		err = cluster.ErrReservationLost
-	}
+	target := p.config.Target
+	reservation, moveID, err := cluster.ReserveForMove(ctx, target, p.Source.Identity.ClusterID, p.config.Source.Location().String())
 	if err != nil {
 		return addLocation(target, err)
 	}
@@ -220,7 +209,7 @@ func (p *Plan) runSteps(ctx context.Context) error {
 		p.origin = identity.Origin
 		p.config.Logger.Info("activated the target", "seal_position", p.origin.SealPosition, "cut_over_time", time.Since(p.sealedAt).Round(time.Millisecond))
 	case p.sealed.isEntered:
-		return fmt.Errorf("the source may be sealed, in which case the cluster serves nothing until a member finishes the move or this command is repeated: %w", err)
+		return fmt.Errorf("the source may be sealed, in which case the cluster serves nothing until this command is repeated: %w", err)
 	}
 	return err
 }
@@ -240,10 +229,8 @@ func withUrgency(ctx context.Context) context.Context {
 func (p *Plan) copyCluster(ctx context.Context, target retry.Store, reservation cluster.Reservation, moveID uint64) (identity cluster.Identity, err error) {
 	ctx, window := retry.WithTransferWindow(ctx)
 	identity = p.Source.Identity
-	if !p.hasLayout {
-		if p.layout, err = p.decideLayout(ctx, target.Store, moveID); err != nil {
-			return identity, addLocation(p.config.Target, err)
-		}
+	if p.layout, err = p.decideLayout(ctx, target.Store, moveID); err != nil {
+		return identity, addLocation(p.config.Target, err)
 	}
 	identity.Log = cluster.LogLayout{}
 	log := &logCopier{source: p.Source, target: logstore.New(target, identity), targetStore: target, window: window, progress: &p.progress}
