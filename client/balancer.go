@@ -96,8 +96,7 @@ type failoverConn struct {
 	seed maphash.Seed
 
 	buildOptions balancer.BuildOptions
-	// meters has the *responseMeter of each ready balancer.SubConn. They all add to receivedBytes.
-	meters        sync.Map
+	// The responseMeter of each connection adds to receivedBytes.
 	receivedBytes atomic.Int64
 
 	mutex sync.Mutex
@@ -130,14 +129,15 @@ func (c *failoverConn) UpdateState(state balancer.State) {
 			endpoint.setError(err)
 			continue
 		}
-		current := c.monitors[picked.SubConn]
+		ready := picked.SubConn.(*replacingSubConn).lastReady.Load()
+		current := c.monitors[ready.subConn]
 		if current == nil {
 			health := newMemberHealth()
-			health.meter = c.getMeter(picked.SubConn)
-			current = c.startMonitor(readyMember{picked.SubConn, address, health}, endpoint)
+			health.meter = ready.meter
+			current = c.startMonitor(readyMember{ready.subConn, address, health}, endpoint)
 		}
-		delete(c.monitors, picked.SubConn)
-		monitors[picked.SubConn] = current
+		delete(c.monitors, ready.subConn)
+		monitors[ready.subConn] = current
 	}
 	removed := c.monitors
 	for address := range c.configuredClusterIDs {

@@ -8,10 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc/balancer"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/resolver"
 )
 
 // The framing of HTTP/2 (RFC 9113, section 4.1), and the prefix of a gRPC message.
@@ -141,33 +138,6 @@ func (m *responseMeter) getProgress(tracked []*meteredResponse) transferProgress
 		}
 	}
 	return transferProgress{largest.receivedBytes, m.dataBytes, m.clientBytes.Load(), max(largest.totalBytes-largest.receivedBytes, 0)}
-}
-
-// NewSubConn adds a responseMeter to each connection, after the handshake of the caller's credentials.
-func (c *failoverConn) NewSubConn(addresses []resolver.Address, options balancer.NewSubConnOptions) (subConn balancer.SubConn, err error) {
-	metered, listener := &meteredCredentials{TransportCredentials: c.buildOptions.DialCreds, clientBytes: &c.receivedBytes}, options.StateListener
-	bundle := meteredBundle{transport: metered}
-	if own := c.buildOptions.CredsBundle; own != nil {
-		metered.TransportCredentials, bundle.perCall = own.TransportCredentials(), own.PerRPCCredentials()
-	}
-	options.CredsBundle = bundle //nolint:staticcheck // No other option wraps the caller's credentials.
-	options.StateListener = func(state balancer.SubConnState) {
-		if state.ConnectivityState == connectivity.Ready {
-			c.meters.Store(subConn, metered.lastMeter.Load())
-		} else {
-			c.meters.Delete(subConn)
-		}
-		listener(state)
-	}
-	return c.ClientConn.NewSubConn(addresses, options) //nolint:staticcheck // Only its use with several addresses is deprecated.
-}
-
-// getMeter returns one that never shows progress if the connection has just been lost.
-func (c *failoverConn) getMeter(subConn balancer.SubConn) *responseMeter {
-	if meter, isReady := c.meters.Load(subConn); isReady {
-		return meter.(*responseMeter)
-	}
-	return &responseMeter{clientBytes: &c.receivedBytes}
 }
 
 type meteredCredentials struct {
