@@ -17,18 +17,14 @@ const cleanupAttemptTimeout = 5 * time.Second
 // a failed call with a new Mutex for the same session and name, whose key the cleanup would otherwise delete.
 var cleanups sync.Map
 
-// cleanupKey has the client only if its KV is wrapped, because the same key of another one may then be in another namespace.
-// Otherwise the lease ID in key identifies the session, which a program can resume with a new client.
+// cleanupKey includes the client, because the same key of another one may be in another namespace or cluster.
 type cleanupKey struct {
 	client *clientv3.Client
 	key    string
 }
 
 func (c *candidate) getCleanupKey() cleanupKey {
-	if c.hasWrappedKV() {
-		return cleanupKey{c.session.Client(), c.formatKey()}
-	}
-	return cleanupKey{key: c.formatKey()}
+	return cleanupKey{c.session.Client(), c.formatKey()}
 }
 
 // cleanup removes the key of a failed acquisition or release. Its member cannot, if the response was lost or the member has died.
