@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/nilvane/tailrace/client"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -54,5 +55,23 @@ func TestStreamLeavesMemberThatCannotBeProbed(t *testing.T) {
 		stream, _ := startStreamOnRemovedEndpoint(t, false)
 		time.Sleep(3 * client.DefaultProbeInterval)
 		require.Error(t, stream.Context().Err())
+	})
+}
+
+func TestCallOutlastsGoAwayOfItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := grpc.NewServer(grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionAge: 10 * time.Second}),
+			grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+				if method, _ := grpc.Method(stream.Context()); method == pb.KV_Put_FullMethodName {
+					time.Sleep(25 * time.Second)
+					return stream.SendMsg(new(pb.PutResponse))
+				}
+				return stream.SendMsg(&pb.ResponseHeader{ClusterId: 1, MemberId: 1})
+			}))
+		etcd := connectInMemory(t, client.Options{AttemptTimeout: time.Hour, MaxAttempts: 1, DisableHedging: true}, []*grpc.Server{server})
+		for range 2 {
+			_, err := etcd.Put(t.Context(), "key", "value")
+			require.NoError(t, err)
+		}
 	})
 }
