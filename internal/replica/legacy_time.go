@@ -12,7 +12,9 @@ const (
 	// maxDateLead is how far the log's date may be ahead of the store's. It is far above
 	// the error of the estimates, and far below state.RequestWindow.
 	maxDateLead = time.Minute
-	// dateCheckCount consecutive checks must find the lead, so that the estimate has new samples.
+	// maxClockDisagreement is the largest difference of the store's and the host's date at which apply accepts a raise after a correction.
+	maxClockDisagreement = time.Hour
+	// dateCheckCount consecutive checks must agree, so that the estimate has new samples.
 	dateCheckCount = 5
 	// maxRecordAge exceeds the age of a running member's cached record: the intervals of an idle heartbeat and an idle refresh.
 	maxRecordAge = 2 * time.Minute
@@ -44,35 +46,51 @@ func (d recordDates) hasMemberIgnoringStep(storeTime, hostTime time.Time) bool {
 type timeCorrector struct {
 	*Replica
 	dates recordDates
-	// checkCount consecutive checks have found the lead, the first at aheadSince.
+	// checkCount consecutive checks have found that a correction is due.
 	checkCount int
-	aheadSince int64
 }
 
+// checkDate follows a raise that apply has refused with state.ErrCorrectionPending.
 func (c *timeCorrector) checkDate(ctx context.Context) {
-	storeTime := c.config.Clock.EstimateTime().UnixMilli()
-	lead := time.Duration(c.machine.Date()-storeTime) * time.Millisecond
+	storeTime := c.config.Clock.EstimateTime()
+	hostTime := storeTime.Add(-c.config.Clock.GetDateLead())
 	// A member that has started during a forward step has its date, so its next entry would undo a correction.
-	forwardStep := max(c.config.Clock.GetUnconfirmedDateStep(), 0)
-	if lead-forwardStep <= maxDateLead || !c.IsStoreReachable() {
-		c.checkCount = 0
+	steppedTime := storeTime.Add(max(c.config.Clock.GetUnconfirmedDateStep(), 0))
+	date := time.UnixMilli(c.machine.Date())
+	hasLead := date.Sub(steppedTime) > maxDateLead
+	var isDue bool
+	if hasLead {
+		// While a member ignores a backward step, its next entry would undo a correction and add the step to log time.
+		c.dates.observeRecords(c.config.Registry.GetRecords())
+		isDue = date.Sub(hostTime) > maxDateLead || !c.dates.hasMemberIgnoringStep(storeTime, hostTime)
+	} else {
+		// A correction under a wrong clock of the host has moved the date back, and left the untracked range ahead.
 		clear(c.dates)
-		return
+		isDue = steppedTime.Sub(hostTime).Abs() <= maxClockDisagreement
 	}
-	// While a member ignores a backward step, its next entry would undo a correction and add the step to log time.
-	hostTime := time.UnixMilli(storeTime).Add(-c.config.Clock.GetDateLead())
-	c.dates.observeRecords(c.config.Registry.GetRecords())
-	if time.UnixMilli(c.machine.Date()).Sub(hostTime) <= maxDateLead && c.dates.hasMemberIgnoringStep(time.UnixMilli(storeTime), hostTime) {
+	if !isDue || !c.IsStoreReachable() {
 		c.checkCount = 0
 		return
 	}
-	if c.checkCount++; c.checkCount == 1 {
-		// If the store's date is the wrong one, it is no bound for the request IDs that were evicted untracked.
-		c.aheadSince = max(storeTime, hostTime.UnixMilli())
+	if c.checkCount++; c.checkCount < dateCheckCount {
+		return
 	}
-	if c.checkCount >= dateCheckCount {
-		c.config.Logger.Warn("correcting the log's date, which is ahead of the store's", "lead", lead)
-		correction := command.TimeCorrection{Offset: c.machine.LogTime() - storeTime, AheadSince: c.aheadSince}
-		_, _ = c.Propose(ctx, command.Command{TimeCorrection: &correction}) // The next check retries.
+	// Either clock may be the wrong one, so only the later date bounds the request IDs that were evicted untracked.
+	aheadSince := max(steppedTime.UnixMilli(), hostTime.UnixMilli())
+	if !hasLead {
+		c.config.Logger.Warn("limiting the refused request IDs to the date of the store and the host")
+		_ = c.limitUntrackedRequests(ctx, aheadSince) // The next check retries.
+		return
 	}
+	c.config.Logger.Warn("correcting the log's date, which is ahead of the store's", "lead", date.Sub(storeTime))
+	correction := command.TimeCorrection{Offset: c.machine.LogTime() - storeTime.UnixMilli(), AheadSince: aheadSince}
+	_, _ = c.Propose(ctx, command.Command{TimeCorrection: &correction}) // The next check retries.
+}
+
+// limitUntrackedRequests logs that no request ID that was evicted untracked had been accepted after lastDate, in Unix milliseconds.
+func (r *Replica) limitUntrackedRequests(ctx context.Context, lastDate int64) error {
+	// Only a correction that moves the date takes effect, so this one moves it by 1 ms.
+	correction := command.TimeCorrection{Offset: r.machine.LogTime() - r.machine.Date() + 1, AheadSince: lastDate}
+	_, err := r.Propose(ctx, command.Command{TimeCorrection: &correction})
+	return err
 }

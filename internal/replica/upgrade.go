@@ -117,24 +117,15 @@ func (v *versionRaise) attempt(ctx context.Context) error {
 		v.config.Logger.Warn("raised the cluster's feature version; releases that lack it can no longer join",
 			"old_version", current.FeatureVersion, "new_version", raised.FeatureVersion)
 	case errors.Is(err, state.ErrCorrectionPending) && v.lastServedDate != 0:
-		err = v.limitUntrackedRequests(ctx)
+		// The raise's own date has evicted all request IDs untracked, but none was accepted after lastServedDate, whichever clock is right.
+		if err = v.limitUntrackedRequests(ctx, v.lastServedDate); err == nil {
+			v.lastServedDate = 0
+		}
 	case errors.Is(err, state.ErrCorrectionPending):
 		v.setBlockers(nil, state.ErrCorrectionPending)
 		v.corrector.checkDate(ctx)
 		return nil
 	}
 	v.setBlockers(nil, nil)
-	return err
-}
-
-// limitUntrackedRequests undoes the effect of the raise's own date, which the host's clock disputes, on request IDs.
-// That date has evicted all of them untracked, but none was accepted after lastServedDate, whichever clock is right.
-func (v *versionRaise) limitUntrackedRequests(ctx context.Context) error {
-	// Only a correction that moves the date takes effect, so this one moves it by 1 ms.
-	correction := command.TimeCorrection{Offset: v.machine.LogTime() - v.machine.Date() + 1, AheadSince: v.lastServedDate}
-	_, err := v.Propose(ctx, command.Command{TimeCorrection: &correction})
-	if err == nil {
-		v.lastServedDate = 0
-	}
 	return err
 }

@@ -74,6 +74,8 @@ type testMember struct {
 	client      *simstore.Client
 	process     *simscheduler.Process
 	log         messageLog
+	// opened is the last generation, which may not serve.
+	opened *replica.Replica
 	// replica is nil unless the member serves.
 	replica *replica.Replica
 	stop    func()
@@ -212,6 +214,7 @@ func (m *testMember) runGeneration(ctx context.Context, config replica.Config) e
 	if err != nil {
 		return err
 	}
+	m.opened = opened
 	m.process.Go(func() {
 		if opened.WaitReady(ctx) == nil {
 			m.replica = opened
