@@ -34,3 +34,16 @@ That check was not enough. A segment that is not retired yet has no pin either, 
 read it. The simulation's restore of a prober found this in 3 of 100 restores, each as a false report of a missing entry. After
 a jump the process now pins every segment again, which includes the check; 550 restores then passed. `snapshot.pml` has
 one request, and so cannot show the difference.
+
+## A backward step of the date
+
+Seed 8000771007 violated agreement. The store's date stepped back by a year while the process was paused, so no response was ahead of its estimate.
+It trusted its deleted pins, created the retired position 28 again, and applied that entry.
+
+This is outside the promises. I4 trusts the store under a pin, and the guarantees assume that only its owner deletes one. They name the memory snapshot as a breach,
+and this very result until it is noticed. I5 holds: with its pins intact, a member needs no date, and here the date only hastens the detection.
+
+Counting backward steps too would catch this seed, but not a step as long as the pause, nor any pause below 10 s. Only a request after each response closes the gap, which doubles the latency.
+
+The scenario of the memory snapshot had excluded all other faults, and the seeds of date jumps added theirs afterwards. They now delay a backward step, including the end of a forward jump, until the restore is over.
+Forward steps during the pause, and all steps after it, remain. `TestMemorySnapshotPrecedesBackwardDateStep` runs the seed.

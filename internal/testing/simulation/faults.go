@@ -219,13 +219,23 @@ const dateJumpName = "store date jump"
 
 // injectDateJump restarts target meanwhile, because only a starting member takes the date unconfirmed.
 func injectDateJump(w *simulatedCluster, target *member, wait func()) {
-	w.bucket.Faults.DateOffset = chooseOne(w.Random, 5*time.Minute, 8*time.Hour, 365*24*time.Hour)
+	offset := chooseOne(w.Random, 5*time.Minute, 8*time.Hour, 365*24*time.Hour)
 	if w.oracle.reference.hasAgeClock && w.identity.ClusterID%3 == 0 {
-		w.bucket.Faults.DateOffset *= -1
+		offset *= -1
 	}
+	w.setDateOffset(offset)
 	injectRestart(func(m *member) { m.crash(false) })(w, target, func() {})
 	wait()
-	w.bucket.Faults.DateOffset = 0
+	w.setDateOffset(0)
+}
+
+// setDateOffset delays a backward step until the restore from a memory snapshot, if any, is over. The step would
+// hide the gap in the store's dates, which is the only sign of the restore. See journal/memory-snapshots.md.
+func (w *simulatedCluster) setDateOffset(offset time.Duration) {
+	for w.scenario.HasMemorySnapshot && !w.hasRestoredSnapshot && offset < w.bucket.Faults.DateOffset {
+		_ = w.Sleep(context.Background(), 100*time.Millisecond) // injectMemorySnapshot ends with the scenario.
+	}
+	w.bucket.Faults.DateOffset = offset
 }
 
 // injectLatencySpike delays many requests at once, so that they overtake each other.

@@ -17,3 +17,9 @@ func TestSeedsOfKnownBugs(t *testing.T) {
 		})
 	}
 }
+
+// In this seed the store's date would step back while the process of a memory snapshot is paused.
+func TestMemorySnapshotPrecedesBackwardDateStep(t *testing.T) {
+	const seed = 8_000_771_007
+	assert.NoError(t, simulation.RunSeed(seed, nil).Err)
+}

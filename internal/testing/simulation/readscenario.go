@@ -72,6 +72,7 @@ func (w *simulatedCluster) runBarriers(ctx context.Context, m *member) error {
 // injectMemorySnapshot stops the prober and its clock, deletes its pins as the original
 // process would, and resumes it once the log that it trusts has been deleted.
 func (w *simulatedCluster) injectMemorySnapshot(ctx context.Context) error {
+	defer func() { w.hasRestoredSnapshot = true }()
 	if err := w.Sleep(ctx, w.DrawDuration(3*time.Second, 5*time.Second)); err != nil {
 		return err
 	}

@@ -48,6 +48,8 @@ type simulatedCluster struct {
 
 	truncationFaultRate float64
 	lastOperationID     int64
+	// hasRestoredSnapshot is set at the end of injectMemorySnapshot.
+	hasRestoredSnapshot bool
 	// Only a mistake sets these.
 	mayGuardsFire, mayMembersStop, mayAnswersBeWrong bool
 }

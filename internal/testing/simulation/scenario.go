@@ -49,7 +49,7 @@ type scenario struct {
 	KeyCount       int
 	MaxThinkTime   time.Duration
 	HasLargeValues bool
-	// HasMemorySnapshot implies HasBusyReaders, and replaces all other faults.
+	// HasMemorySnapshot implies HasBusyReaders, and replaces all other faults but those of focusOnDateJumps.
 	HasBusyReaders, HasMemorySnapshot bool
 
 	// LeaseFault, if set, replaces all other faults.
