@@ -51,13 +51,20 @@ Changing the constant was not enough:
 | At version 1 or 2, the raise's own entry evicts all request IDs untracked. With the store's date far ahead of the host's, the fixtures of 0.1 then never served. | A `TimeCorrection` of 1 ms limits the untracked range to the date of the last served entry, which bounds every accepted ID whichever clock is right |
 
 For the last one, omitting the host's date from the raise would never wait. But if the store's date was the wrong one, UUIDv7s would be refused until that date.
-A member still waits if release 0.1 itself wrote entries over 80 minutes ahead of the host's clock, until the clocks agree.
+A member still waits while a clock is wrong by over an hour: [41.1](bugs/41.1-raise-refused-with-correct-clocks.md) lists the states.
 
 The wait is now downtime, which decided [6.34](bugs/6.34-reused-peer-port-blocks-raise.md) and [6.40](bugs/6.40-raise-after-date-step.md).
 
 Deleted: the API's host clock, the lease tick that was left to members of 0.3, the lease limit derived from a record of 0.2, the import's rule for disputed dates at version 4, and the variants of tests at version 4.
 The log's identity checks below version 5 and the corrector stay, because a waiting member commits the raise under those rules.
-The simulation still starts half of its clusters at version 2 or 4, but no client is served there, so it no longer reaches a `TimeCorrection`. `tests/identity` does.
+The simulation still starts half of its clusters at version 2 or 4, but no client is served there, so it no longer reaches a `TimeCorrection`. `tests/identity` and `internal/replica/recovery/upgrade_test.go` do.
+For the same reason it cannot reveal three planted bugs in code that still runs during a raise. Each was planted again, and fails a unit test:
+
+| Planted bug | Test |
+|---|---|
+| `skip-identity-proof` | `TestResponseWaitsForProofOfEachBatch` |
+| `skip-identity-check-before-upgrade` | `TestWriteWaitsForIdentityCheckBeforeTheRaise` |
+| `name-predecessor-before-upgrade` | `TestEntriesNamePredecessorsFromFeatureVersion3` |
 
 The simulation's oracle took the user of a command for the label of a client's call, and reported concurrent raises by root as one call applied twice.
 

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -23,8 +24,11 @@ func (f *fixture) replaceExecutable(target *member, executable string) {
 // forward, while a recorded workload runs and the log is truncated. The first one raises the feature version.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	t.Run("version 4 with a mirror", func(t *testing.T) { testRollingUpgrade(t, command.FeatureStrictApply, true) })
-	t.Run("version 5 with one bucket", func(t *testing.T) { testRollingUpgrade(t, command.FeatureVersion, false) })
+	for _, version := range []uint64{command.FeatureStrictApply, command.FeatureVersion} {
+		for _, isMirrored := range []bool{false, true} {
+			t.Run(fmt.Sprintf("version=%d,mirrored=%v", version, isMirrored), func(t *testing.T) { testRollingUpgrade(t, version, isMirrored) })
+		}
+	}
 }
 
 func testRollingUpgrade(t *testing.T, featureVersion uint64, isMirrored bool) {

@@ -90,3 +90,20 @@ func TestOutageBeforeTheFirstRenewalEndsKeepAliveButNotTheLease(t *testing.T) {
 	time.Sleep(ttl / 2)
 	assert.Equal(t, 1, countKeys(ctx, t, cluster.NewClient()))
 }
+
+// Only the member of the previous release has short periods, so the other would wait for 150 s.
+func TestPreviousReleaseExpiresTheLeaseOfAnUpgradedMember(t *testing.T) {
+	const ttl = 15 * time.Second
+	ctx := startTest(t)
+	cluster := testcluster.Start(t, testcluster.Options{MemberCount: 2, UsePreviousRelease: true})
+	previous := cluster.Members[0]
+	previous.Stop()
+	previous.ServeFlags = append(previous.ServeFlags,
+		"--lease-failover-period", testcluster.ShortFailoverPeriod.String(), "--lease-reconnect-period", testcluster.ShortReconnectPeriod.String())
+	previous.Restart()
+	upgraded, start := cluster.Members[1], time.Now()
+	testassert.RequireOK(grantWithKey(ctx, upgraded.NewClient(), ttl))(t)
+	upgraded.Upgrade()
+	latest := time.Now().Add(ttl + maxGracePeriod + 3*time.Second)
+	assert.WithinRange(t, <-watchExpiries(ctx, upgraded.NewClient()), start.Add(ttl), latest)
+}

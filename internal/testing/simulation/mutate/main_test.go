@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -14,6 +15,12 @@ func TestSubstitutionsMatchTheSource(t *testing.T) {
 	for _, injected := range bugs {
 		_, err := writeOverlay(t.TempDir(), injected.substitutions)
 		assert.NoError(t, err, injected.name)
+	}
+}
+
+func TestRequiredScenariosNameExistingBugs(t *testing.T) {
+	for name := range requiredScenarios {
+		assert.True(t, slices.ContainsFunc(bugs, func(injected bug) bool { return injected.name == name }), name)
 	}
 }
 
