@@ -47,3 +47,7 @@ Counting backward steps too would catch this seed, but not a step as long as the
 
 The scenario of the memory snapshot had excluded all other faults, and the seeds of date jumps added theirs afterwards. They now delay a backward step, including the end of a forward jump, until the restore is over.
 Forward steps during the pause, and all steps after it, remain. `TestMemorySnapshotPrecedesBackwardDateStep` runs the seed.
+
+The seeds of date jumps also add their fault to the scenario of a `LeaseFault`, whose checker assumes that no member restarts. That is not corrected.
+Of 200 seeds from 8000910000, 4 report a late expiry (6 report that or a low TTL at c17f23f1). With the restart alone, and no step of the date, 5 of 20 such scenarios fail alike.
+300 seeds without a `LeaseFault` passed: `-scenario 'LeaseFault: '` selects them.
