@@ -11,6 +11,9 @@ import (
 const (
 	// narrowWindowBytes fits the reads and the usual writes, which thus need no further round trip.
 	narrowWindowBytes = 2 << 10
+	// Beside a keep-alive stream it halves, down to minNarrowWindowBytes, while the incomplete requests could send over maxNarrowInputBytes ahead of a renewal.
+	minNarrowWindowBytes = 128
+	maxNarrowInputBytes  = 1 << 20
 	// A connection has a backlog while its client has started minBacklogCount more requests than it has completed. With a
 	// keep-alive stream minRenewingBacklogCount suffice, because grpc-go sends one renewal for each frame of every other request.
 	minBacklogCount         = 32
@@ -222,20 +225,28 @@ func (c *connection) adjustInitialWindow() {
 	if u.remainingSweeps = max(u.remainingSweeps-1, 0); c.server.areUploadsLimited.Load() || u.backlogSweeps >= backlogSweepCount {
 		u.remainingSweeps = narrowSweepCount
 	}
-	switch {
+	switch windowBytes := u.selectNarrowWindow(); {
 	case c.phase >= phaseClosing || c.server.config.UploadGate == nil:
-	case u.withheldBytes == 0 && u.remainingSweeps > 0:
-		c.narrowInitialWindow()
+	case u.withheldBytes < streamWindowBytes-windowBytes && u.remainingSweeps > 0:
+		c.narrowInitialWindow(windowBytes)
 	case u.withheldBytes > 0 && u.remainingSweeps == 0:
 		u.withheldBytes = 0
 		c.writeSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes})
 	}
 }
 
+func (u *uploadState) selectNarrowWindow() int {
+	windowBytes := narrowWindowBytes
+	for u.hasRenewals && windowBytes > minNarrowWindowBytes && windowBytes*u.incompleteCount > maxNarrowInputBytes {
+		windowBytes /= 2
+	}
+	return windowBytes
+}
+
 // narrowInitialWindow returns to the open streams what the setting takes from them, except to the uploads, which must pass the UploadGate.
-func (c *connection) narrowInitialWindow() {
-	c.uploads.withheldBytes = streamWindowBytes - narrowWindowBytes
-	c.writeSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: narrowWindowBytes})
+func (c *connection) narrowInitialWindow(windowBytes int) {
+	c.uploads.withheldBytes = streamWindowBytes - windowBytes
+	c.writeSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(windowBytes)})
 	var uploads []*Call
 	for call := range c.streams.All {
 		if call.stream != nil {

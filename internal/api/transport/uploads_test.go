@@ -291,3 +291,19 @@ func TestConnectionWindowGrowsOnlyOnAFastLink(t *testing.T) {
 	c.growConnectionWindow()
 	require.Equal(t, connectionWindowBytes-initialConnectionWindowBytes, c.uploads.addedWindowBytes)
 }
+
+func TestNarrowWindowShrinksWithTheBacklogBesideRenewals(t *testing.T) {
+	const incompleteCount = 3000
+	f, _ := startGatedFixture(t)
+	for _, hasRenewals := range []bool{false, true} {
+		c := &connection{server: f.server}
+		if hasRenewals {
+			c.streams.Add(1, &Call{conn: c, method: new(method), stream: new(serverStream), span: new(renewalpath.Span), isInputEnded: true})
+		}
+		c.uploads = uploadState{incompleteCount: incompleteCount, minIncompleteCount: incompleteCount}
+		for range backlogSweepCount {
+			c.adjustInitialWindow()
+		}
+		require.Equal(t, hasRenewals, (streamWindowBytes-c.uploads.withheldBytes)*incompleteCount <= maxNarrowInputBytes)
+	}
+}
