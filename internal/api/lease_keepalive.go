@@ -37,7 +37,9 @@ type keepAliveRequest struct {
 }
 
 // getTTL returns the TTL that a successful renewal can promise from now on.
-func (r *renewal) getTTL() int64 { return lease.AdjustTTL(r.grantedTTL, time.Since(r.proposedAt)) }
+func (r *renewal) getTTL() int64 {
+	return lease.AdjustTTL(r.grantedTTL, min(time.Since(r.proposedAt), time.Since(r.extendedAt)))
+}
 
 // needsRetry reports whether the renewal has succeeded, but so late that it promises nothing:
 // a TTL of 0 would tell the client that its lease is gone. It also reports a renewal with an outdated identity.

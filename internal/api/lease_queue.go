@@ -71,6 +71,8 @@ type renewal struct {
 	// the last one for which checkRepeat has succeeded. Only that call uses them.
 	requestCount   int
 	checkedBarrier *repeatBarrier
+	// extendedAt is when checkRepeat has last restarted the TTL, or zero.
+	extendedAt time.Time
 	// hasRepeats is set from a request after the proposal until endRepeats. The timers count those as one more open renewal.
 	hasRepeats bool
 

@@ -42,7 +42,7 @@ func (b *repeatBarrier) resume(_ []state.Result, err error) {
 // checkRepeat clears request.barrier once the renewal answers the request, and reports whether only a later command can.
 func (c *keepAliveCall) checkRepeat(request *keepAliveRequest) (needsCommand bool) {
 	r, barrier := request.renewal, request.barrier
-	switch {
+	switch now := time.Now(); {
 	case barrier == nil || !r.isDone.Load():
 		return false
 	case r.err != nil:
@@ -56,6 +56,8 @@ func (c *keepAliveCall) checkRepeat(request *keepAliveRequest) (needsCommand boo
 	case barrier == r.checkedBarrier:
 	case barrier.err != nil, !c.state.CanRenewLease(barrier.identity, r.id), !c.backend.Leases().ExtendRenewal(r.id, r.grantedTTL, time.Since(r.proposedAt)):
 		return true
+	default:
+		r.extendedAt = now
 	}
 	r.response.Header.Revision, r.checkedBarrier, request.barrier = max(r.response.Header.Revision, c.state.Revision()), barrier, nil
 	return false

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -129,4 +130,19 @@ func TestLeaseWhoseRepeatWasAnsweredExpiresAtItsTTL(t *testing.T) {
 	}
 	require.NoError(t, conn.Close())
 	require.True(t, f.expiresAtTTL(t))
+}
+
+// clientv3 takes its deadline from the last response, so a lower TTL would move that deadline forward.
+func TestRepeatCountsItsTTLFromItsOwnAnswer(t *testing.T) {
+	t.Parallel()
+	const ttl, commitTime = 1000, 5 * time.Second
+	f := startPeerFixture(t)
+	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, ttl)))(t)
+	openGate := f.backend.closeGate(t)
+	stream := sendRenewals(t.Context(), t, f.dial(), 1, 1)
+	f.backend.waitUntilBlocked(t, 2)
+	time.Sleep(commitTime)
+	openGate()
+	testassert.RequireOK(stream.Recv())(t)
+	require.Greater(t, testassert.RequireOK(stream.Recv())(t).TTL, int64(ttl-commitTime.Seconds()))
 }

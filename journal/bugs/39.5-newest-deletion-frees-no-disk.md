@@ -1,6 +1,6 @@
 # 39.5 The disk alarm stays if the deletion is the newest revision
 
-Status: puts no longer stay refused; the space still comes back only after the next write. Found by an independent model's check. Release 0.4 has it too.
+Status: puts no longer stay refused, [unless under a quarter of the reserve is free](47.1-lifted-alarm-fills-disk.md); the space still comes back only after the next write. Found by an independent model's check. Release 0.4 has it too.
 
 **How it showed.** Under the disk's NOSPACE alarm, one deletion of a prefix and a compaction freed nothing, and puts stayed refused. With one more deletion before the compaction they worked within 5 s.
 
@@ -11,7 +11,7 @@ The quota's alarm is not affected, because its figures drop at R: a put succeede
 
 On disks of 220 MiB, puts passed after 12 to 15 s, were refused for another 1.5 s, and then all space was free. With two members and eight writers of 1 MiB, the free space fell to 27 MiB, and no member closed its database.
 
-**Cost.** Puts reach a short disk for about one sample of 100 ms and one commit. With `--auto-compaction=false` the operator must compact a second time.
+**Cost.** One put of each member reaches a short disk. With `--auto-compaction=false` the operator must compact a second time.
 
 **Rejected, without a build.**
 

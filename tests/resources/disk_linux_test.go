@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -168,6 +169,13 @@ func TestAlarmFreesDiskSpaceOnAnIdleLog(t *testing.T) {
 }
 
 func TestAlarmEndsAfterTheDeletionOfTheNewestRevision(t *testing.T) {
+	runDeletionOfNewestRevision(t, 0)
+}
+
+func TestLiftedAlarmAdmitsSingleWrites(t *testing.T) { runDeletionOfNewestRevision(t, 64) }
+
+// runDeletionOfNewestRevision has writerCount clients repeat a large put until the first is acknowledged.
+func runDeletionOfNewestRevision(t *testing.T, writerCount int) {
 	cluster := startOnSmallDisks(t, testcluster.Options{MemberCount: 2})
 	client := cluster.NewClient()
 	putValues(t, client, 400, 256<<10)
@@ -181,6 +189,21 @@ func TestAlarmEndsAfterTheDeletionOfTheNewestRevision(t *testing.T) {
 		return errors.Is(err, rpctypes.ErrNoSpace)
 	})
 	testassert.RequireOK(client.Delete(t.Context(), "data/", clientv3.WithPrefix()))(t)
+	var writers sync.WaitGroup
+	var acknowledgedCount atomic.Int64
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	for index := range writerCount {
+		writers.Go(func() {
+			for value := newValue(256 << 10); acknowledgedCount.Load() == 0 && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				if _, err := client.Put(ctx, formatKey(index), value); err == nil {
+					acknowledgedCount.Add(1)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	require.LessOrEqual(t, acknowledgedCount.Load(), int64(writerCount/4))
 	waitForPut(t, client)
 	testassert.WaitUntil(t, "the space of the deleted values is free", func() bool {
 		for _, member := range cluster.Members {
