@@ -157,7 +157,7 @@ Its TTL in the response counts from the proposal, so that promise needs no failo
 
 Costs and limits:
 
-- For 30 s after a backlog (2,048 renewals in flight for 0.5 s), a member grants some hundred leases a second at most, and about one while it lasts. That does not hold if the backlog begins with a [stall of the store](bugs/33.1-store-stall-throttles-grants.md).
-  Before that exception, with the store and the clients saturating two cores, 244,000 leases took 6 minutes to grant on two others.
+- For 30 s after a backlog (2,048 renewals in flight for 0.5 s), a member grants some hundred leases a second at most, and about one while it lasts. That holds only if [its processors are saturated](bugs/45.1-slow-store-throttles-grants.md).
+  Before that condition, with the store and the clients saturating two cores, 244,000 leases took 6 minutes to grant on two others.
 - That one slot remains, so that no client can stop the grants of all others. A load that keeps granting for hours beside a lasting backlog can therefore still exceed the capacity.
 - A member that loses much of its CPU, or takes over the clients of others, can have more standing renewals than it can serve. No limit on grants prevents that.

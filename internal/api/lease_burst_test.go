@@ -179,6 +179,8 @@ func TestGrantsArePacedOnlyDuringABacklogOfRenewals(t *testing.T) {
 	setRenewals(renewalWindow, repeatInterval-1)
 	require.False(t, queue.hasBacklog(), "a full window alone")
 	setRenewals(renewalWindow, repeatInterval)
+	waitUntil(t, func() bool { return queue.grants.getSize() > 0 })
+	queue.grants.adjustSize(true, true) // The monitor goes on to halve the window, although the processors of the test are idle.
 	waitUntil(t, func() bool { return queue.grants.getSize() == 1 })
 
 	// The second passes only after the first has given up its slot, although no renewal follows.
@@ -230,7 +232,7 @@ func TestGrantWindowFollowsTheFirstRenewals(t *testing.T) {
 		observeRenewal := func(delay, latency time.Duration) {
 			time.Sleep(delay)
 			window.observeFirstRenewal(0, delay, latency)
-			window.adjustSize(false, 0)
+			window.adjustSize(false, false)
 		}
 		observeRenewal(2*time.Second, time.Second)
 		require.EqualValues(t, 1000, admitGrants(), "a slow store alone")
@@ -247,31 +249,31 @@ func TestGrantWindowFollowsTheFirstRenewals(t *testing.T) {
 		require.EqualValues(t, 10, admitGrants())
 
 		time.Sleep(grantWindowPeriod)
-		window.adjustSize(false, 0)
-		require.EqualValues(t, 1000, admitGrants(), "the limit has ended")
+		window.adjustSize(false, true)
+		require.EqualValues(t, 1000, admitGrants(), "the limit has ended, and saturation without a backlog sets none")
 
-		window.adjustSize(true, 0)
+		window.adjustSize(true, true)
 		require.EqualValues(t, minGrantWindow/2, window.size, "a backlog")
 		time.Sleep(grantWindowPeriod)
-		window.adjustSize(false, 0)
+		window.adjustSize(false, false)
 		require.EqualValues(t, minGrantWindow/2+1, window.size, "the next wave of renewals may be yet to come")
 		time.Sleep(backlogPeriod)
-		window.adjustSize(false, 0)
+		window.adjustSize(false, false)
 		require.Zero(t, window.size)
 	})
 }
 
-func TestStallOfTheStoreLimitsGrantsOnlyWhileItsBacklogLasts(t *testing.T) {
+func TestSlowStoreLimitsGrantsOnlyWhileItsBacklogLasts(t *testing.T) {
 	gates := newIdleController(t)
 	synctest.Test(t, func(t *testing.T) {
 		window := grantWindow{gates: gates}
-		for _, writeStall := range []time.Duration{repeatInterval, time.Second, 2 * time.Second, 0, 0} {
+		for range 24 {
 			time.Sleep(repeatInterval)
-			window.adjustSize(true, writeStall)
+			window.adjustSize(true, false)
 		}
 		require.EqualValues(t, minGrantWindow, window.size)
 		time.Sleep(grantWindowPeriod)
-		window.adjustSize(false, 0)
+		window.adjustSize(false, false)
 		require.Zero(t, window.size)
 	})
 }
@@ -284,7 +286,7 @@ func TestLastingBacklogOfRenewalsAdmitsNoGrant(t *testing.T) {
 		for range 20 {
 			time.Sleep(firstResponseTimeout)
 			window.observeFirstRenewal(0, firstResponseTimeout, firstResponseTimeout)
-			window.adjustSize(true, 0)
+			window.adjustSize(true, true)
 		}
 		assert.False(knownbug.ExpectFailure(t, "3.21"), gates.TryAdmit(&admission.Demand{admission.Grants: 1}))
 	})

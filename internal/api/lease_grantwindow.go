@@ -17,11 +17,9 @@ const (
 	storeLatencyFactor   = 3
 	// minGrantWindow is the least size unless the processors cause a backlog of renewals. Then it is the greatest, and a single slot may serve the clients in turn.
 	minGrantWindow = 64
-	// For backlogPeriod after a backlog, the window gains only one slot in each monitorInterval. A lease adds
+	// For backlogPeriod after such a backlog, the window gains only one slot in each monitorInterval. A lease adds
 	// its load a third of its TTL after its grant, so faster grants would exceed the capacity before any renewal is slow.
 	backlogPeriod = 30 * time.Second
-	// A backlog within stallRecoveryPeriod of a write stall is due to the store, and starts no backlogPeriod.
-	stallRecoveryPeriod = 3 * time.Second
 	// grantHoldTime ends the wait for a first renewal, which may go to another member, or never come.
 	grantHoldTime = 500 * time.Millisecond
 	// grantWindowPeriod is how long a limit outlasts its cause, and how long a commit counts as recent.
@@ -35,8 +33,8 @@ type grantWindow struct {
 
 	mutex sync.Mutex
 	// size is 0 while there is no limit.
-	size                            int64
-	reducedAt, backlogAt, stalledAt time.Time
+	size                 int64
+	reducedAt, backlogAt time.Time
 	// grantedAt has, by lease ID, the grants that have finished and keep a slot.
 	grantedAt map[int64]time.Time
 	// maxDelay is that of the first renewals since the last adjustSize.
@@ -75,8 +73,8 @@ func (w *grantWindow) releaseSlot(id int64) {
 	w.gates.ReleaseSlot(admission.Grants)
 }
 
-// adjustSize runs in each monitorInterval. hasBacklog is the result of renewalQueue.hasBacklog.
-func (w *grantWindow) adjustSize(hasBacklog bool, writeStall time.Duration) {
+// adjustSize runs in each monitorInterval. hasBacklog is the result of renewalQueue.hasBacklog, which a slow store causes too.
+func (w *grantWindow) adjustSize(hasBacklog, areProcessorsSaturated bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now, gate := time.Now(), w.gates.GetStatistics()[admission.Grants]
@@ -89,10 +87,7 @@ func (w *grantWindow) adjustSize(hasBacklog bool, writeStall time.Duration) {
 	minLatency := min(cmp.Or(latest, previous), cmp.Or(previous, latest))
 	delayLimit := min(max(maxFirstRenewalDelay, storeLatencyFactor*minLatency), firstResponseTimeout/2)
 	minSize, growth := int64(minGrantWindow), w.size/32+minGrantWindow/8
-	if writeStall >= repeatInterval {
-		w.stalledAt = now
-	}
-	if hasBacklog && (now.Sub(w.stalledAt) >= stallRecoveryPeriod || now.Sub(w.backlogAt) < backlogPeriod) {
+	if hasBacklog && areProcessorsSaturated {
 		w.size, w.backlogAt = min(cmp.Or(w.size, math.MaxInt64), minGrantWindow), now
 	}
 	if now.Sub(w.backlogAt) < backlogPeriod {

@@ -52,9 +52,8 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context) {
 			q.endStalledStreams(q.leaderStreams, rpctypes.ErrGRPCNoLeader)
 			q.outageCheckCount.Add(1)
 		}
-		writeStall := q.server.backend.Leases().GetLogStatus().WriteStall
-		q.refillWindow(writeStall)
-		q.grants.adjustSize(q.hasBacklog(), writeStall)
+		q.refillWindow(q.server.backend.Leases().GetLogStatus().WriteStall)
+		q.grants.adjustSize(q.hasBacklog(), q.server.admission.AreProcessorsSaturated())
 		if q.server.peers != nil {
 			q.sendHedges()
 			q.detectUnansweredHedges()

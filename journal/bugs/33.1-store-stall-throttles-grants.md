@@ -6,6 +6,6 @@ Status: fixed. Found by an independent model's check of the fix of [3.21](3.21-r
 
 **Cause.** The stall left a backlog of renewals, which counted as saturated processors. The window of grants fell toward 1, and gained 10 slots a second.
 
-**Fix.** A backlog within 3 s of a write stall of 0.5 s does not start that period. It limits the window to 64 and lets it grow fast, as before. The case then failed no grant (one run).
+**Fix.** That period needs a measured queue for the processors. A first fix exempted only a backlog within 3 s of a write stall of 0.5 s. The case then failed no grant (one run), but [a slow store](45.1-slow-store-throttles-grants.md) still did.
 
-**Test.** `TestStallOfTheStoreLimitsGrantsOnlyWhileItsBacklogLasts` in `internal/api`.
+**Test.** `TestSlowStoreLimitsGrantsOnlyWhileItsBacklogLasts` in `internal/api`.

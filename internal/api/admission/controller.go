@@ -268,6 +268,9 @@ func (c *Controller) Charge(caller Caller, cost int64) {
 // GetInputDelay returns the recent mean time for which input has waited to be read.
 func (c *Controller) GetInputDelay() time.Duration { return c.inputDelay.Get(time.Now(), 0) }
 
+// AreProcessorsSaturated reports whether input or apply has waited for a processor during much of the last seconds.
+func (c *Controller) AreProcessorsSaturated() bool { return c.regulator.saturation.isSaturated.Load() }
+
 // IsLinkSaturated reports whether the link to the clients limits the output. Their requests may then be lost or late too.
 func (c *Controller) IsLinkSaturated() bool { return c.gates[Events].bucket.isLimited() }
 

@@ -74,7 +74,7 @@ type sample struct {
 	writeCost int64
 }
 
-// regulator sets the rates of the gates. One goroutine uses it.
+// regulator sets the rates of the gates. One goroutine uses it, and others read only saturation.isSaturated.
 type regulator struct {
 	gates          *[resourceCount]gate
 	classifier     *classifier
@@ -98,6 +98,7 @@ type regulator struct {
 	heavyWrites     writeRegulator
 	overloads       [resourceCount]overloadDetector
 	logPriority     logPriority
+	saturation      saturationDetector
 	// hasLinkLimit is set if the link has been the bottleneck during the present limit of Serving.
 	hasLinkLimit bool
 	// unsaturatedAt is when the processors were last below saturatedUtilization.
@@ -157,7 +158,9 @@ func (r *regulator) observe(now time.Time, latest sample) {
 	r.inputDelaySum, r.sampleCount = r.inputDelaySum+latest.inputDelay, r.sampleCount+1
 	r.inputQueue.keepShortest(latest.inputDelay)
 	r.linkQueue.keepShortest(latest.linkDelay)
-	r.applyQueue.keepShortest(r.applyMonitor.MeasureDelay(now, latest.apply.CommittedPosition, latest.apply.AppliedPosition))
+	applyDelay := r.applyMonitor.MeasureDelay(now, latest.apply.CommittedPosition, latest.apply.AppliedPosition)
+	r.applyQueue.keepShortest(applyDelay)
+	r.saturation.observeDelays(latest.inputDelay, applyDelay)
 	if count := len(r.windows); count > 0 && now.Sub(r.windows[count-1].time) < adjustInterval {
 		return
 	}
