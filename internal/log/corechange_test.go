@@ -38,3 +38,17 @@ func TestIdleMemberIsNoStraggler(t *testing.T) {
 	p.group.updateStragglerStatus(&p.health.roundTrip, false, p.hasLoad(), false)
 	require.False(t, p.group.isStraggler)
 }
+
+func TestRepairMessageKeepsNoFollowerInMesh(t *testing.T) {
+	for _, m := range []message{batchRequest{position: 1}, batchResponse{position: 1}} {
+		p := newProtocol(Config{MemberID: 1, SegmentSize: 1024, Tuning: Tuning{CoreSize: 1}}, newTestCluster(t, 1).simulation, &intake{}, 1)
+		p.group.setPeers([]Peer{{ID: 2}})
+		p.receive(2, linkReport{isLeaving: true})
+		p.group.updateMesh()
+		require.Len(t, p.group.mesh, 1)
+		p.now += silenceTimeout
+		p.receive(2, m)
+		p.group.updateMesh()
+		require.Zero(t, len(p.group.mesh), "peers in the mesh after a %T", m)
+	}
+}

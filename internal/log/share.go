@@ -138,6 +138,11 @@ func (p *protocol) handleMessage(senderID uint64, received message) {
 		p.relay.handleEntryRequest(sender, m)
 	case entryResponse:
 		p.handleEntryResponse(m)
+	case batchRequest:
+		// A member that has left the core still repairs claims. If that kept it in the mesh, it would get further claims to repair.
+		p.handleBatchRequest(sender, m)
+	case batchResponse:
+		p.handleBatchResponse(m)
 	default:
 		p.handleCoreMessage(sender, m)
 	}
@@ -165,10 +170,6 @@ func (p *protocol) handleCoreMessage(sender *peerState, received message) {
 			p.recordClaim(s, m.batchIDs)
 			s.repair.notices = append(s.repair.notices, receivedNotice{sender.ID, m.batchIDs, p.now})
 		}
-	case batchRequest:
-		p.handleBatchRequest(sender, m)
-	case batchResponse:
-		p.handleBatchResponse(m)
 	case linkReport:
 		sender.link.report, sender.link.reportedAt = m, p.now
 	case announcement:

@@ -27,6 +27,21 @@ The independent check measured 19-24 s, with up to nine distant members, a pause
 
 **Test.** `TestDistantRegionCatchesUpOverOneSharedLink`, in simulated time.
 
+## Followers that stayed in the mesh
+
+CI found this: the test failed after the fix of [10.41](10.41-replays-share-a-link.md), with a write of 8 s. That fix was not the cause. No replay was suspended in the run, and two other seeds failed in the same way before it.
+
+**Cause.** Distant members join the core while their link is slow, and leave it afterwards. They then still asked for the batches of claims that they had heard of, and the core took each `batchRequest` for a message of a core member.
+So it kept them in its mesh and sent them further proposals and claims, which caused further requests. For 14 s, three followers each got a copy of the proposals over the region's link, and the root's updates were up to 8 s late.
+
+**Fix.** A `batchRequest` or `batchResponse` no longer shows that its sender is in a core. The receiver decides, so that also holds for a follower of 0.4. **Test.** `TestRepairMessageKeepsNoFollowerInMesh`.
+
+| Simulated slow link, 24 seeds | Failed seeds | End of the last write of 1 s or more, after the fault |
+|---|---|---|
+| 841b6a2f | 0 | 11-19 s, mean 14.7 |
+| With the fix of 10.41, and the other changes since | 3 | 12-22 s, mean 15.4 |
+| With this fix | 0 | 10-14 s, mean 11.6 |
+
 ## Limits
 
 - A member that is over 256 entries or 16 MiB behind its parent downloads by itself, as after a restart ([10.41](10.41-replays-share-a-link.md)).
