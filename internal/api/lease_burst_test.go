@@ -295,6 +295,7 @@ func TestLastingBacklogOfRenewalsAdmitsNoGrant(t *testing.T) {
 func TestRepeatsBeyondTheLimitOfRenewalsShareOneCommand(t *testing.T) {
 	const requestCount = 4 * maxPendingRenewals
 	f := startFixture(t)
+	f.server.renewals.assumesBacklog.Store(true)
 	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(1, 1000))))
 	position := f.backend.machine.Position()
 	stream := testassert.RequireOK(pb.NewLeaseClient(f.dial()).LeaseKeepAlive(t.Context()))(t)

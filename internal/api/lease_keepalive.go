@@ -126,7 +126,8 @@ func (c *keepAliveCall) addRequests(ctx context.Context, id int64, ids <-chan in
 	}
 	var barrier *repeatBarrier
 	for hedgedCount := c.stream.hedgedCount.Load(); ; id, waitingCount = <-ids, waitingCount-1 {
-		r, wasProposed := c.acquireRenewal(id, identity, false)
+		r, wasProposed := c.stream.requestRenewal(id, identity, false)
+		c.retainRenewal(r)
 		request := keepAliveRequest{renewal: r, attempt: 1}
 		if wasProposed {
 			if barrier == nil {
@@ -141,12 +142,10 @@ func (c *keepAliveCall) addRequests(ctx context.Context, id int64, ids <-chan in
 	}
 }
 
-func (c *keepAliveCall) acquireRenewal(id int64, identity auth.Identity, blocksUrgentRequest bool) (r *renewal, wasProposed bool) {
-	r, wasProposed = c.stream.requestRenewal(id, identity, blocksUrgentRequest)
+func (c *keepAliveCall) retainRenewal(r *renewal) {
 	if r.requestCount++; r.requestCount == 1 {
 		c.renewalCount++
 	}
-	return r, wasProposed
 }
 
 func (c *keepAliveCall) releaseRenewal(r *renewal, isAnswered bool) {
@@ -202,9 +201,13 @@ func (c *keepAliveCall) retryRenewals(ctx context.Context) error {
 			continue
 		}
 		// The next renewal needs no barrier: it began after the previous one was done, and so after the request.
-		c.releaseRenewal(request.renewal, false)
-		request.renewal, _ = c.acquireRenewal(request.renewal.id, identity, blocksUrgentRequest)
-		request.barrier = nil
+		previous := request.renewal
+		c.releaseRenewal(previous, false)
+		if previous.successor == nil {
+			previous.successor, _ = c.stream.requestRenewal(previous.id, identity, blocksUrgentRequest)
+		}
+		request.renewal, request.barrier = previous.successor, nil
+		c.retainRenewal(request.renewal)
 	}
 	// The oldest request may have passed checkRepeat by now.
 	wakeup.Notify(c.stream.hasResults)

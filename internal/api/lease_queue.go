@@ -71,6 +71,8 @@ type renewal struct {
 	// the last one for which checkRepeat has succeeded. Only that call uses them.
 	requestCount   int
 	checkedBarrier *repeatBarrier
+	// successor answers all the requests that this renewal cannot. Only that call uses it.
+	successor *renewal
 	// extendedAt is when checkRepeat has last restarted the TTL, or zero.
 	extendedAt time.Time
 	// hasRepeats is set from a request after the proposal until endRepeats. The timers count those as one more open renewal.
@@ -158,6 +160,8 @@ type renewalQueue struct {
 	writeStall time.Duration
 	laggedAt   time.Time
 
+	// assumesBacklog lets tests reach a repeatBarrier with few leases.
+	assumesBacklog atomic.Bool
 	// outageCheckCount counts the rounds of runStallMonitor in which this member could not renew leases.
 	outageCheckCount atomic.Int64
 	refusedTokens    refusedTokens

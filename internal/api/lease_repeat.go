@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -9,7 +10,10 @@ import (
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
-// repeatBarrier lets a renewal answer the repeats that arrived after its proposal. clientv3 repeats every 500 ms, so
+// errNoBacklog gives a repeat its own command. With slow GETs, barriers delay the commits, so they must save a load that matters.
+var errNoBacklog = errors.New("the renewals have no backlog")
+
+// repeatBarrier lets a renewal answer the repeats that arrived after its proposal, in a backlog. clientv3 repeats every 500 ms, so
 // commands for them would multiply the load of every member just when commits are slow (journal/renewal-bursts.md).
 // The barrier shows whether a write that was acknowledged before those repeats has ended the lease or the permission.
 type repeatBarrier struct {
@@ -17,14 +21,19 @@ type repeatBarrier struct {
 	identity auth.Identity
 	// hedgedCount is that of the stream before the repeats.
 	hedgedCount int64
+	startedAt   time.Time
+	// overdueAt is zero until a response waits for the barrier. Only the call uses it.
+	overdueAt time.Time
 	// err is set before isDone.
 	isDone atomic.Bool
 	err    error
 }
 
 func (s *renewalStream) startRepeatBarrier(identity auth.Identity, hedgedCount int64) *repeatBarrier {
-	barrier := &repeatBarrier{stream: s, identity: identity, hedgedCount: hedgedCount}
-	if pending, err := s.queue.server.backend.StartBarrier(); err != nil {
+	barrier := &repeatBarrier{stream: s, identity: identity, hedgedCount: hedgedCount, startedAt: time.Now()}
+	if !s.queue.hasBacklog() && !s.queue.assumesBacklog.Load() {
+		barrier.resume(nil, errNoBacklog)
+	} else if pending, err := s.queue.server.backend.StartBarrier(); err != nil {
 		barrier.resume(nil, err)
 	} else {
 		asyncCall{server: s.queue.server}.resumeAfter(pending, barrier)
@@ -39,6 +48,18 @@ func (b *repeatBarrier) resume(_ []state.Result, err error) {
 	wakeup.Notify(b.stream.hasResults)
 }
 
+// isOverdue reports whether the barrier has taken longer than a commit. The first call arranges a wakeup for that time.
+func (b *repeatBarrier) isOverdue(now time.Time) bool {
+	if b.overdueAt.IsZero() {
+		q := b.stream.queue
+		q.mutex.Lock()
+		b.overdueAt = b.startedAt.Add(q.latency + repeatInterval)
+		q.mutex.Unlock()
+		time.AfterFunc(b.overdueAt.Sub(now), func() { wakeup.Notify(b.stream.hasResults) })
+	}
+	return !now.Before(b.overdueAt)
+}
+
 // checkRepeat clears request.barrier once the renewal answers the request, and reports whether only a later command can.
 func (c *keepAliveCall) checkRepeat(request *keepAliveRequest) (needsCommand bool) {
 	r, barrier := request.renewal, request.barrier
@@ -51,8 +72,8 @@ func (c *keepAliveCall) checkRepeat(request *keepAliveRequest) (needsCommand boo
 	case r.grantedTTL == 0:
 		return true
 	case !barrier.isDone.Load():
-		// A barrier has no hedge, so on a lagging member it would delay the responses behind it.
-		return c.stream.hedgedCount.Load() != barrier.hedgedCount
+		// A barrier has no hedge, so on a lagging member, or with slow GETs, it would delay the responses behind it.
+		return c.stream.hedgedCount.Load() != barrier.hedgedCount || barrier.isOverdue(now)
 	case barrier == r.checkedBarrier:
 	case barrier.err != nil, !c.state.CanRenewLease(barrier.identity, r.id), !c.backend.Leases().ExtendRenewal(r.id, r.grantedTTL, time.Since(r.proposedAt)):
 		return true

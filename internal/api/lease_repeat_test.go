@@ -40,6 +40,7 @@ func serveLateResults(t *testing.T, f *fixture) *lateResultBackend {
 	b := &lateResultBackend{localBackend: f.backend, released: make(chan struct{})}
 	b.release = sync.OnceFunc(func() { close(b.released) })
 	require.NoError(t, f.serveBackend(b))
+	f.server.renewals.assumesBacklog.Store(true)
 	t.Cleanup(b.release)
 	return b
 }
@@ -120,6 +121,7 @@ func TestRepeatOnALaggingMemberIsHedgedToo(t *testing.T) {
 func TestLeaseWhoseRepeatWasAnsweredExpiresAtItsTTL(t *testing.T) {
 	t.Parallel()
 	f := startPeerFixture(t)
+	f.server.renewals.assumesBacklog.Store(true)
 	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(shortLeaseID, command.MinLeaseTTL)))(t)
 	openGate, conn := f.backend.closeGate(t), f.dial()
 	stream := sendRenewals(t.Context(), t, conn, shortLeaseID, shortLeaseID)
@@ -137,6 +139,7 @@ func TestRepeatCountsItsTTLFromItsOwnAnswer(t *testing.T) {
 	t.Parallel()
 	const ttl, commitTime = 1000, 5 * time.Second
 	f := startPeerFixture(t)
+	f.server.renewals.assumesBacklog.Store(true)
 	testassert.RequireOK(f.backend.applyCommands(newGrantCommand(1, ttl)))(t)
 	openGate := f.backend.closeGate(t)
 	stream := sendRenewals(t.Context(), t, f.dial(), 1, 1)
@@ -145,4 +148,31 @@ func TestRepeatCountsItsTTLFromItsOwnAnswer(t *testing.T) {
 	openGate()
 	testassert.RequireOK(stream.Recv())(t)
 	require.Greater(t, testassert.RequireOK(stream.Recv())(t).TTL, int64(ttl-commitTime.Seconds()))
+}
+
+// slowReadBackend passes no barrier, as with slow GETs.
+type slowReadBackend struct{ *lateResultBackend }
+
+func (b slowReadBackend) StartBarrier() (replica.Pending, error) {
+	b.barrierCount.Add(1)
+	return &localPending{func(ctx context.Context) (state.Result, error) { <-ctx.Done(); return state.Result{}, ctx.Err() }}, nil
+}
+
+func TestRepeatWhoseBarrierIsSlowerThanACommitGetsACommand(t *testing.T) {
+	f := openFixture(t)
+	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(1, 1000))))
+	backend := &lateResultBackend{localBackend: f.backend, released: make(chan struct{})}
+	release := sync.OnceFunc(func() { close(backend.released) })
+	require.NoError(t, f.serveBackend(slowReadBackend{backend}))
+	f.server.renewals.assumesBacklog.Store(true)
+	t.Cleanup(release)
+	stream := sendRenewals(t.Context(), t, f.dial(), 1, 1)
+	waitUntil(t, func() bool { return backend.barrierCount.Load() == 1 })
+	release()
+	startedAt := time.Now()
+	for range 2 {
+		require.Positive(t, testassert.RequireOK(stream.Recv())(t).TTL)
+	}
+	require.Less(t, time.Since(startedAt), firstResponseTimeout)
+	require.EqualValues(t, 2, backend.proposalCount.Load())
 }

@@ -86,9 +86,15 @@ func (b *localBackend) getLogStatus() lease.LogStatus {
 	return lease.LogStatus{Vacancy: lease.Vacancy{Position: 1, At: scheduler.System{}.Now()}}
 }
 
-func TestRepeatedKeepAlivesShareOneCommand(t *testing.T) {
+func TestRepeatedKeepAlivesShareOneCommand(t *testing.T) { requireCommandsOfRepeats(t, true, 1) }
+
+// The first command of a lease was proposed before its repeats arrived, so without a barrier it must not answer them.
+func TestRepeatedKeepAlivesShareOneLaterCommand(t *testing.T) { requireCommandsOfRepeats(t, false, 2) }
+
+func requireCommandsOfRepeats(t *testing.T, hasBacklog bool, commandsPerLease int) {
 	const leaseCount, repeatCount = 10, 100
 	f := startFixture(t)
+	f.server.renewals.assumesBacklog.Store(hasBacklog)
 	for id := range int64(leaseCount) {
 		require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(id+1, 1000))))
 	}
@@ -108,7 +114,7 @@ func TestRepeatedKeepAlivesShareOneCommand(t *testing.T) {
 		require.Positive(t, response.TTL)
 	}
 	require.Zero(t, testassert.RequireOK(stream.Recv())(t).TTL)
-	require.EqualValues(t, leaseCount+1, f.backend.machine.Position()-position)
+	require.EqualValues(t, commandsPerLease*leaseCount+1, f.backend.machine.Position()-position)
 }
 
 func TestAllowedDelayFollowsTheClientsDeadline(t *testing.T) {

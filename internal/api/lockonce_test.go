@@ -72,6 +72,7 @@ func TestFailedLockCanBeRepeatedUnderItsRequestID(t *testing.T) {
 
 		_, cancel = startAttempt(2)
 		hedge, _ := startAttempt(1)
+		require.EqualValues(t, 1, f.countKeys("lock/2")) // Its barrier waits until the position has followed the revision.
 		position := f.backend.machine.Position()
 		cancel()
 		waitUntil(t, func() bool { return f.backend.machine.Position() == position+2 })

@@ -46,8 +46,6 @@ var (
 type diskState struct {
 	isShort, isCritical atomic.Bool
 	unallocatedBytes    atomic.Int64
-	// countsSuperseded lasts from when only supersededSpace may lift the alarm until the disk really has its reserve.
-	countsSuperseded atomic.Bool
 }
 
 // getDiskReserve returns the free space below which a disk is short. It allows
@@ -79,18 +77,14 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 		if err != nil || usage.TotalBytes == 0 {
 			continue // The database reports a directory that fails.
 		}
-		var supersededBytes int64
 		if g != nil {
-			unallocatedBytes, supersededBytes = g.GetDownloadProgress().UnallocatedBytes, g.getSupersededBytes()
+			unallocatedBytes = g.GetDownloadProgress().UnallocatedBytes
 		}
 		availableBytes, reserveBytes := m.config.getAvailableBytes(usage)-unallocatedBytes, getDiskReserve(int64(usage.TotalBytes), databaseBytes)
-		m.disk.isCritical.Store(availableBytes < reserveBytes/2)
-		supersededBytes = limitSupersededBytes(supersededBytes, availableBytes, reserveBytes)
-		m.disk.countsSuperseded.Store((supersededBytes > 0 || m.disk.countsSuperseded.Load()) && availableBytes < reserveBytes)
-		availableBytes += supersededBytes
 		// A shortage ends only well above the reserve, also after a restart, so that it does not flap.
 		wasShort := m.disk.isShort.Load()
 		isShort := availableBytes < reserveBytes || (wasShort || g != nil && g.State().HasDiskAlarm()) && availableBytes < reserveBytes*5/4
+		m.disk.isCritical.Store(availableBytes < reserveBytes/2)
 		m.disk.isShort.Store(isShort)
 		m.disk.unallocatedBytes.Store(unallocatedBytes)
 		if hasReleasedReplaced {
@@ -107,10 +101,8 @@ func (m *member) runDiskMonitor(ctx context.Context) error {
 			}
 			m.createBallast(databaseBytes)
 		} else {
-			m.logger.Info("the disk has enough space again", "available_bytes", availableBytes, "superseded_bytes", supersededBytes)
-			if !m.disk.countsSuperseded.Load() {
-				m.releaseBallast()
-			}
+			m.logger.Info("the disk has enough space again", "available_bytes", availableBytes)
+			m.releaseBallast()
 		}
 	}
 	return ctx.Err()
@@ -162,9 +154,8 @@ func (m *member) checkDisk() error {
 // checkGrowth refuses what would fill the disks or the memory of all members, where apply would not.
 // That includes a fast writer before the alarm is in the log.
 func (g *generation) checkGrowth(proposal *command.Command) error {
-	if countsSuperseded := g.disk.countsSuperseded.Load(); (countsSuperseded || g.disk.isCritical.Load()) && !g.State().HasDiskAlarm() {
+	if g.disk.isCritical.Load() && !g.State().HasDiskAlarm() {
 		switch {
-		case countsSuperseded && state.IsGrowth(proposal) && g.admitSingleWrite():
 		case state.IsGrowth(proposal):
 			return errDiskCritical
 		case state.MayStoreLargeResponse(proposal):

@@ -192,8 +192,6 @@ func (m *member) runReclaims(ctx context.Context, g *generation) {
 		if err := store.ReclaimSpace(ctx); err == nil && commitErr == nil {
 			if reclaimedRevision, peakChunkCount, repeatAt = revision, chunkCount, (time.Time{}); !isReclaimed {
 				repeatAt = time.Now().Add(repeatedReclaimDelay)
-			} else {
-				g.updateSupersededSpace()
 			}
 		} else if err != nil && ctx.Err() == nil {
 			m.logger.Warn("cannot reclaim disk space", "error", err)

@@ -34,7 +34,6 @@ type generation struct {
 	leaseLimit atomic.Int64
 	// isDiskAssessed is set once disk.isShort no longer counts the deletable databases that restores have left.
 	isDiskAssessed atomic.Bool
-	superseded     atomic.Pointer[supersededSpace]
 }
 
 // Members implements api.Backend.

@@ -54,16 +54,14 @@ func (a *applier) checkKeySize(key []byte) error {
 	return a.newKeySizeError("key", len(key))
 }
 
-const keySizeRemedy = "tailrace settings --max-key-size"
-
 // IsKeySizeError reports whether a member has refused a new key for its size.
 func IsKeySizeError(err error) bool {
-	return status.Code(err) == codes.InvalidArgument && strings.HasSuffix(err.Error(), keySizeRemedy)
+	return status.Code(err) == codes.InvalidArgument && strings.HasSuffix(err.Error(), "settings --max-key-size")
 }
 
 func (a *applier) newKeySizeError(noun string, size int) error {
 	return status.Errorf(codes.InvalidArgument,
-		"tailrace: new %s has %d bytes, more than %d, which is the limit; shorten it, or raise the limit with "+keySizeRemedy,
+		"tailrace: new %s has %d bytes, more than %d, which is the limit; shorten it, or raise the limit with tailrace settings --max-key-size",
 		noun, size, a.meter.maxKeyBytes)
 }
 

@@ -1,12 +1,17 @@
 # 47.1 A lifted alarm fills an almost full disk
 
-Status: fixed. Found by an independent model's check. A regression of the fix of [39.5](39.5-newest-deletion-frees-no-disk.md).
+Status: fixed, by undoing the fix of [39.5](39.5-newest-deletion-frees-no-disk.md) that had caused it. Found by an independent model's check.
 
-**Symptom.** With 8 MiB free and 32 clients that repeated puts of 1 MiB, the alarm lifted after a deletion. In 2 of 4 runs both members then ran out of space, and stayed down.
+**Symptom.** With 2-20 MiB free and clients that repeated puts of 1 MiB, the alarm lifted after a deletion. In 4 of 7 runs both members then ran out of space, and stayed down.
 
 **Cause.** The deleted bytes counted as available whatever was really free. The committed puts must be replayed before any compaction.
 
-**Fix.** While they count, a member admits one put in 2 s, and keeps its ballast. It then admits none until the space is really free: without that, 64 puts passed before the alarm returned, and one member closed its database. They count only while a quarter of the reserve is free; below that, 39.5 remains.
-A floor at half of the reserve alone was tried first. A disk that puts have filled ends below it, so that undid the fix of 39.5.
+| Attempt | Result |
+|---|---|
+| Count them only above half of the reserve | A disk that puts have filled ends below that, so 39.5 returned |
+| Admit one put in 2 s while they count | 64 puts passed before the alarm returned, and one member closed its database |
+| Then admit none until the space is really free (37d36f13) | The checker still took both members down in 3 of 4 runs with 20 MiB free. Probably, puts that are proposed under the alarm apply behind its end. |
 
-**Test.** `TestLiftedAlarmAdmitsSingleWrites` in `tests/resources`.
+Members of 0.4 would admit every put anyway.
+
+**Test.** The expected failure of 39.5 shows that the alarm stays.

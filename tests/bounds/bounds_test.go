@@ -105,7 +105,6 @@ func listUnchangedCompares(count int, revision int64) (compares []clientv3.Cmp) 
 }
 
 func TestLargeDeletionReturnsItsValuesAndRepeatsThem(t *testing.T) {
-	t.Parallel()
 	const valueCount = 40
 	f := startFixture(t)
 	f.putKeys(valuePrefix, valueCount, largeValue)

@@ -6,11 +6,11 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -18,6 +18,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 )
@@ -169,51 +170,21 @@ func TestAlarmFreesDiskSpaceOnAnIdleLog(t *testing.T) {
 }
 
 func TestAlarmEndsAfterTheDeletionOfTheNewestRevision(t *testing.T) {
-	runDeletionOfNewestRevision(t, 0)
-}
-
-func TestLiftedAlarmAdmitsSingleWrites(t *testing.T) { runDeletionOfNewestRevision(t, 64) }
-
-// runDeletionOfNewestRevision has writerCount clients repeat a large put until the first is acknowledged.
-func runDeletionOfNewestRevision(t *testing.T, writerCount int) {
-	cluster := startOnSmallDisks(t, testcluster.Options{MemberCount: 2})
-	client := cluster.NewClient()
+	cluster := startOnSmallDisks(t, testcluster.Options{MemberCount: 1})
+	member, client := cluster.Members[0], cluster.NewClient()
 	putValues(t, client, 400, 256<<10)
-	for _, member := range cluster.Members {
-		member.Stop() // It flushes the memtables.
-		member.Restart()
-		fillDisk(t, member, 30*mebibyte)
-	}
-	testassert.WaitUntil(t, "the alarm refuses puts", func() bool {
+	member.Stop() // It flushes the memtables.
+	member.Restart()
+	fillDisk(t, member, 30*mebibyte)
+	putProbe := func() error {
 		_, err := client.Put(t.Context(), "probe", "value")
-		return errors.Is(err, rpctypes.ErrNoSpace)
-	})
-	testassert.RequireOK(client.Delete(t.Context(), "data/", clientv3.WithPrefix()))(t)
-	var writers sync.WaitGroup
-	var acknowledgedCount atomic.Int64
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	defer cancel()
-	for index := range writerCount {
-		writers.Go(func() {
-			for value := newValue(256 << 10); acknowledgedCount.Load() == 0 && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-				if _, err := client.Put(ctx, formatKey(index), value); err == nil {
-					acknowledgedCount.Add(1)
-				}
-			}
-		})
+		return err
 	}
-	writers.Wait()
-	require.LessOrEqual(t, acknowledgedCount.Load(), int64(writerCount/4))
+	testassert.WaitUntil(t, "the alarm refuses puts", func() bool { return errors.Is(putProbe(), rpctypes.ErrNoSpace) })
+	testassert.RequireOK(client.Delete(t.Context(), formatKey(0), clientv3.WithRange(formatKey(399))))(t)
+	time.Sleep(20 * time.Second) // With a later revision, the space is free after about 5 s.
+	assert.NoError(knownbug.ExpectFailure(t, "39.5"), putProbe())
+	testassert.RequireOK(client.Delete(t.Context(), formatKey(399)))(t)
 	waitForPut(t, client)
-	testassert.WaitUntil(t, "the space of the deleted values is free", func() bool {
-		for _, member := range cluster.Members {
-			var usage syscall.Statfs_t
-			require.NoError(t, syscall.Statfs(member.DataDirectory, &usage))
-			if int64(usage.Bavail)*usage.Bsize < 100*mebibyte || readMetric(t, member, "disk_short")+readMetric(t, member, "alarms") > 0 {
-				return false
-			}
-		}
-		return true
-	})
-	requireDatabaseKept(t, cluster.Members...)
+	requireDatabaseKept(t, member)
 }

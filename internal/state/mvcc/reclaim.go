@@ -43,23 +43,3 @@ func (s *Store) ReclaimSpace(ctx context.Context) error {
 
 // GetCollectedRevision returns the revision below which the collector has removed all obsolete rows.
 func (s *Store) GetCollectedRevision() int64 { return s.collectedRevision.Load() }
-
-// MeasureSupersededBytes returns the history bytes of the events of revision. They stay on
-// disk until a compaction at a later revision, although one at revision removes them from Stats.
-func (s *Store) MeasureSupersededBytes(revision int64) (byteCount int64, err error) {
-	current, err := s.acquireSnapshot()
-	if err != nil {
-		return 0, err
-	}
-	defer current.release()
-	err = scanLog(current.source, revision, revision, func(entry *logEntry) (bool, error) {
-		written, err := entry.current.decode()
-		var previous version
-		if err == nil && entry.previous.isLive() {
-			previous, err = entry.previous.decode()
-		}
-		byteCount += getHistoryBytes(entry.key, &written, &previous)
-		return true, err
-	})
-	return byteCount, s.fail(err)
-}
