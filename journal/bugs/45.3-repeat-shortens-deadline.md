@@ -1,6 +1,6 @@
 # 45.3 The answer to a repeated renewal moves the client's deadline forward
 
-Status: the regression is fixed. Found by an independent model's check, which also proposed the fix. Made worse by the work on [3.21](3.21-renewal-burst-outruns-cpu.md).
+Status: the regression is fixed; the losses that 0.4 also has are open, without an expected-failure test. Found by an independent model's check, which also proposed the fix. Made worse by the work on [3.21](3.21-renewal-burst-outruns-cpu.md).
 
 **Symptom.** With three members and a store at 700-1,100 ms for 24 s, renewed leases of 5 s expired in 13 of 18 runs, against 4 of 14 before that work.
 
