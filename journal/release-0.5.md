@@ -53,6 +53,7 @@ Every other entry of 0.4's list is unchanged. 12.13 is settled for new moves onl
 | The second fixes of moves | 44.1*; by undoing their cause, 44.2* (P1), 44.3* | |
 | The second fixes of leases and uploads | 45.1*, 45.2 (P1), 45.4* (P1; outside a backlog) | **45.3** (P1), as far as 0.4 has it |
 | The fixes of disks and store connections | By undoing its cause, 47.1* (P1) | |
+| The last fixes of clients, leases, uploads and the log | 48.1* (P1) | |
 
 27.1-32.1 and 34.3 were regressions of the work on speed, and those marked * of the fixes after it. Only 44.2 lost an acknowledged write, and only 42.1 and 42.2 gave a wrong answer.
 

@@ -168,7 +168,9 @@ func (c *Call) isUpload() bool {
 	if isCompressed := c.input[0] != 0; !isCompressed {
 		head = c.input[prefixBytes:min(len(c.input), narrowWindowBytes)]
 	}
-	return c.method.isUpload != nil && c.method.isUpload(head)
+	// A window below narrowWindowBytes can hide the write of a transaction behind its comparisons.
+	isHeadShortened := c.conn.uploads.withheldBytes > streamWindowBytes-narrowWindowBytes && len(c.input) < narrowWindowBytes && c.getRequestLength() > narrowWindowBytes
+	return c.method.isUpload != nil && (isHeadShortened || c.method.isUpload(head))
 }
 
 // admitUpload releases mutex while it calls the UploadGate.

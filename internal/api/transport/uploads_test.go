@@ -307,3 +307,14 @@ func TestNarrowWindowShrinksWithTheBacklogBesideRenewals(t *testing.T) {
 		require.Equal(t, hasRenewals, (streamWindowBytes-c.uploads.withheldBytes)*incompleteCount <= maxNarrowInputBytes)
 	}
 }
+
+func TestRequestWhoseHeadTheWindowHasShortenedIsAnUpload(t *testing.T) {
+	f, _ := startGatedFixture(t)
+	c := &connection{server: f.server}
+	request := addPrefix(make([]byte, 10_000))
+	for windowBytes, expected := range map[int]bool{narrowWindowBytes: false, minNarrowWindowBytes: true} {
+		c.uploads.withheldBytes = streamWindowBytes - windowBytes
+		call := &Call{conn: c, method: &method{isUpload: func([]byte) bool { return false }}, input: request[:windowBytes]}
+		require.Equal(t, expected, call.isUpload())
+	}
+}
