@@ -53,11 +53,11 @@ Every other entry of 0.4's list is unchanged. 12.13 is settled for new moves onl
 | The second fixes of moves | 44.1*; by undoing their cause, 44.2* (P1), 44.3* | |
 | The second fixes of leases and uploads | 45.1*, 45.2 (P1), 45.4* (P1; outside a backlog) | **45.3** (P1), as far as 0.4 has it |
 | The fixes of disks and store connections | By undoing its cause, 47.1* (P1) | |
-| The last fixes of clients, leases, uploads and the log | 48.1* (P1) | |
+| The last fixes of clients, leases, uploads and the log | 48.1* (P1), 48.2* (P1) | |
 
 27.1-32.1 and 34.3 were regressions of the work on speed, and those marked * of the fixes after it. Only 44.2 lost an acknowledged write, and only 42.1 and 42.2 gave a wrong answer.
 
-**No independent check yet:** the undoing of 39.5's fix, and the fixes of 35.3, 39.4 and 26.1 on real processes. Those of 16.8, 17.1, 17.5, 17.7, 26.6, 32.1, 35.4, 5.17, 7.21, 7.34, 7.38, 7.41, 7.44 and 38.1 were only read.
+**No independent check yet:** the fixes of 48.1 and 48.2, which their finder wrote; the undoing of 39.5's fix, and the fixes of 35.3, 39.4 and 26.1 on real processes. Those of 41.1, 36.2, 16.8, 17.1, 17.5, 17.7, 26.6, 32.1, 35.4, 5.17, 7.21, 7.34, 7.38, 7.41, 7.44 and 38.1 were only read.
 The checkers did not run the triggers of 13.1, 13.2, 13.5, 3.21, 14.5, 14.6, 14.8, 15.1, 16.6 and 19.2.
 
 ## Cases that fail, or no longer reach their trigger

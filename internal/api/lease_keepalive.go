@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -178,6 +179,12 @@ func (c *keepAliveCall) sendResponses(ctx context.Context, transport pb.Lease_Le
 		if err := transport.Send(oldest.response); err != nil {
 			return err
 		}
+	}
+	// A repeat behind an unfinished renewal gets its command now, so that the two commits overlap.
+	if slices.ContainsFunc(c.pending, func(request keepAliveRequest) bool {
+		return request.barrier != nil && request.barrier.isDone.Load() && errors.Is(request.barrier.err, errNoBacklog) && request.renewal.isDone.Load()
+	}) {
+		return c.retryRenewals(ctx)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
+	"github.com/nilvane/tailrace/internal/state/auth"
 	"github.com/nilvane/tailrace/internal/state/command"
 	"github.com/nilvane/tailrace/internal/state/command/commandtest"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
@@ -175,4 +176,17 @@ func TestRepeatWhoseBarrierIsSlowerThanACommitGetsACommand(t *testing.T) {
 	}
 	require.Less(t, time.Since(startedAt), firstResponseTimeout)
 	require.EqualValues(t, 2, backend.proposalCount.Load())
+}
+
+func TestRepeatBehindAnUnfinishedRenewalGetsItsCommandAtOnce(t *testing.T) {
+	f := startFixture(t)
+	require.NoError(t, getError(f.backend.applyCommands(newGrantCommand(1, 1000))))
+	call := keepAliveCall{leaseService: &leaseService{Server: f.server}, stream: f.server.renewals.openStream(func(error) {})}
+	defer call.stream.close()
+	unfinished, finished := &renewal{id: 2}, &renewal{id: 1, grantedTTL: 1000, proposedAt: time.Now(), requestCount: 1}
+	finished.isDone.Store(true)
+	call.pending = []keepAliveRequest{{renewal: unfinished}, {renewal: finished, barrier: call.stream.startRepeatBarrier(auth.Identity{}, 0)}}
+	require.NoError(t, call.sendResponses(t.Context(), nil))
+	require.NotSame(t, finished, call.pending[1].renewal)
+	waitUntil(t, call.pending[1].renewal.isDone.Load)
 }
