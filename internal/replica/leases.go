@@ -18,6 +18,7 @@ func (r *Replica) newExpirer() *lease.Expirer {
 		},
 		Barrier: r.Barrier, IsStoreReachable: r.IsStoreReachable, GetRank: r.getRank, GetLogStatus: r.getLeaseLogStatus,
 		CountLiveMembers: func() int { return len(r.config.Registry.GetLiveMembers()) },
+		RefreshMembers:   r.config.Registry.Refresh,
 		GetLags:          r.getLags,
 	}, r.machine.SnapshotLeases())
 }

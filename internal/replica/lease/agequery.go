@@ -112,10 +112,19 @@ func (e *Expirer) WaitForAge(ctx context.Context, id int64) {
 		defer e.mutex.Unlock()
 		t := e.timers.timers[id]
 		isUnknown := t != nil && max(t.committedAfter, e.timers.activatedAfter) == unknownTime
-		return isUnknown && (e.query.isDue || e.config.Scheduler.Now() < e.query.answeredBy) && e.config.CountLiveMembers() > 1
+		return isUnknown && (e.query.isDue || e.config.Scheduler.Now() < e.query.answeredBy)
 	}
-	for range ageAnswerTimeout / pollInterval {
-		if !isExpected() || e.config.Scheduler.Sleep(ctx, pollInterval) != nil {
+	if !isExpected() {
+		return
+	}
+	ctx, cancel := e.config.Scheduler.WithTimeout(ctx, ageAnswerTimeout)
+	defer cancel()
+	// A member that started together with this one may know the age, and be missing from the last listing.
+	if e.config.CountLiveMembers() <= 1 && e.config.RefreshMembers(ctx) != nil {
+		return
+	}
+	for isExpected() && e.config.CountLiveMembers() > 1 {
+		if e.config.Scheduler.Sleep(ctx, pollInterval) != nil {
 			return
 		}
 	}

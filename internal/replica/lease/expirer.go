@@ -63,6 +63,8 @@ type Config struct {
 	GetRank func() int
 	// CountLiveMembers includes this one. It does not block.
 	CountLiveMembers func() int
+	// RefreshMembers returns once CountLiveMembers includes every member that had started before the call.
+	RefreshMembers func(context.Context) error
 	// GetLogStatus does not block.
 	GetLogStatus func() LogStatus
 	// GetLags does not block, so its result may be from the previous call.

@@ -56,6 +56,8 @@ type member struct {
 	observedCount int
 	// ignoresAgeQueries makes the member answer no age query.
 	ignoresAgeQueries bool
+	// unlistedMemberCount is the number of members that this one counts only after a refresh.
+	unlistedMemberCount int
 }
 
 // startTime is the store's time at the start, in Unix milliseconds.
@@ -122,7 +124,11 @@ func (c *cluster) replaceMember(rank int) {
 		IsStoreReachable: func() bool {
 			return c.allowsReads || c.sim.Now() < c.outageStart+detectionDelay || c.sim.Now() >= c.outageEnd
 		},
-		GetRank: func() int { return rank }, CountLiveMembers: func() int { return len(c.members) },
+		GetRank: func() int { return rank }, CountLiveMembers: func() int { return len(c.members) - m.unlistedMemberCount },
+		RefreshMembers: func(ctx context.Context) error {
+			defer func() { m.unlistedMemberCount = 0 }()
+			return waitForStore(ctx)
+		},
 		GetLogStatus: func() LogStatus { return c.getLogStatus(m.process) },
 		GetLags:      func() Lags { return c.lags },
 	}, c.machine.SnapshotLeases())

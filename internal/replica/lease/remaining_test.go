@@ -42,6 +42,19 @@ func TestRemainingTimeIsALowerBoundWhateverTheDate(t *testing.T) {
 	}
 }
 
+func TestAgeComesFromAMemberThatIsNotYetListed(t *testing.T) {
+	runCluster(t, 2, func(c *cluster) {
+		c.readsTail = true
+		c.sleep(time.Minute)
+		c.grantLeases(1, 3600)
+		end := c.sim.Now() + time.Hour
+		c.sleep(5 * time.Second)
+		c.replaceMember(1)
+		c.members[1].unlistedMemberCount = 1
+		c.requireRemainingTime(c.members[1], 1, end, 2*time.Second)
+	})
+}
+
 // A busy log gets no polls of its tail.
 func TestFirstLeaseOfABusyClusterHasItsWholeTTL(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
