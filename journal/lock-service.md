@@ -56,4 +56,4 @@ A client that moves a waiting call to another member leaves an attempt behind, w
 | A plain repetition with the same lease | The paused attempt can put the key after Unlock, and a killed one keeps its version for good. |
 | The call's ID covers the grant; each attempt has an ID for its put, and lists those before it | Chosen. Members clean up as before. The new attempt puts first, and then spends each earlier ID on an empty transaction, or withdraws its version if it was taken. |
 
-It needs no new command. A failover costs one more round trip for each earlier attempt that had not applied, and three for one that had.
+It needs no new command. A call [claims its attempt](bugs/50.1-resent-attempt-shares-its-put.md) beside the put. A failover costs one more round trip for each earlier attempt that had not applied, and three for one that had.

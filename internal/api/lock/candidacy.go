@@ -54,7 +54,7 @@ func (s *Service) newCandidacy(ctx context.Context, put *pb.PutRequest, putID st
 func (s *Service) PutCandidate(ctx context.Context, put *pb.PutRequest, attempts Attempts) (*Candidacy, error) {
 	call := s.newCandidacy(ctx, put, attempts.PutID)
 	call.abandonedIDs = attempts.AbandonedIDs
-	return call, call.addCandidate()
+	return call, call.addListedCandidate()
 }
 
 // newRequestID returns a UUIDv7 with the given timestamp, because apply refuses one that is far from the log's date.
@@ -80,15 +80,25 @@ func (c *Candidacy) addCandidate() error {
 		propose = c.proposePutWithNewID
 	}
 	err := c.runDetached(propose)
-	if (errors.Is(err, rpctypes.ErrGRPCTimeout) || isServerStopped(err)) && c.put.RequestID != "" {
-		c.withdrawUnknownPuts(append([]string{c.put.RequestID}, c.abandonedIDs...))
+	if hasUnknownOutcome(err) {
+		c.withdrawAllPuts()
 	}
 	return err
 }
 
+// withdrawAllPuts withdraws the puts of this attempt and of the earlier ones in the background.
+func (c *Candidacy) withdrawAllPuts() {
+	c.withdrawUnknownPuts(append([]string{c.put.RequestID}, c.abandonedIDs...))
+}
+
+// refreshUser is for a member that lagged, and so may not have known the user.
+func (c *Candidacy) refreshUser() {
+	c.user = cmp.Or(c.service.config.Server.GetUser(c.callCtx), c.user)
+}
+
 // withdrawUnknownPuts withdraws the copies of c.put with ids in the background, whether or not they have applied.
 func (c *Candidacy) withdrawUnknownPuts(ids []string) {
-	c.user = cmp.Or(c.service.config.Server.GetUser(c.callCtx), c.user) // A member that lagged may not have known the user.
+	c.refreshUser()
 	for _, id := range ids {
 		unknown := *c
 		unknown.put.RequestID = id
@@ -186,6 +196,10 @@ func needsCleanupRetry(err error) bool {
 
 func isTransient(err error) bool {
 	return errors.Is(err, rpctypes.ErrGRPCTimeout) || errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+}
+
+func hasUnknownOutcome(err error) bool {
+	return errors.Is(err, rpctypes.ErrGRPCTimeout) || isServerStopped(err)
 }
 
 // isServerStopped takes the error of a step of runDetached, which only the server cancels.

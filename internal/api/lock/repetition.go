@@ -7,7 +7,6 @@ import (
 
 	"github.com/google/uuid"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -65,14 +64,14 @@ func (s *Service) JoinSharedCandidate(ctx context.Context, put *pb.PutRequest, c
 				continue
 			}
 		}
-		if (errors.Is(err, rpctypes.ErrGRPCTimeout) || isServerStopped(err)) && len(attempts.AbandonedIDs) > 0 {
+		if hasUnknownOutcome(err) && len(attempts.AbandonedIDs) > 0 {
 			creation.withdrawAbandonedJoins(attempts)
 		}
 		if err != nil {
 			return nil, err
 		}
 		call := creation.newJoin(attempts)
-		if err = call.addCandidate(); err == nil {
+		if err = call.addListedCandidate(); err == nil {
 			return call, nil
 		} else if !errors.Is(err, ErrSessionExpired) {
 			creation.WithdrawCandidate()
@@ -101,7 +100,7 @@ func (c *Candidacy) rejoinQueuedCandidate(attempts Attempts) (*Candidacy, error)
 	c.createRevision = attempts.queuedRevision
 	call := c.newJoin(attempts)
 	call.creation = nil // Its put cannot be withdrawn, and its outcome cannot be recorded.
-	err := call.addCandidate()
+	err := call.addListedCandidate()
 	if errors.Is(err, ErrSessionExpired) {
 		err = ErrRequestIDExpired
 	} else if c.isRefusedForSpace(err) {
