@@ -76,11 +76,15 @@ func TestRotationAfterCompactionEndsNoIdleWatch(t *testing.T) {
 	require.Equal(t, "second", string(response.Events[0].Kv.Value))
 }
 
-func TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch(t *testing.T) {
-	f := startFixture(t)
+// watchAcrossAuthEnable enables authentication after a client's login, and delays its watch stream by openDelay.
+func (f *fixture) watchAcrossAuthEnable(t *testing.T, openDelay time.Duration) error {
 	enableOnce := sync.OnceFunc(func() {
 		f.enableAuth(t)
 		f.applyAsRoot(newPutCommand("alice/key", "value"))
+		if openDelay > 0 {
+			f.server.observeTokenKey()
+			time.Sleep(openDelay)
+		}
 	})
 	enableAfterLogin := grpc.WithChainStreamInterceptor(
 		func(ctx context.Context, description *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -89,10 +93,23 @@ func TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch(t *testing.T) {
 		})
 	client := testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}, Username: "alice", Password: testPassword, DialOptions: []grpc.DialOption{enableAfterLogin}})
 	response := <-client.Watch(t.Context(), "alice/key", clientv3.WithRev(1))
-	require.NoError(t, response.Err())
+	return response.Err()
+}
 
-	response = <-testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}}).Watch(t.Context(), "alice/key")
+func TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch(t *testing.T) {
+	f := startFixture(t)
+	require.NoError(t, f.watchAcrossAuthEnable(t, 0))
+
+	response := <-testcluster.NewClient(t, clientv3.Config{Endpoints: []string{f.url}}).Watch(t.Context(), "alice/key")
 	require.ErrorContains(t, response.Err(), "user name is empty")
+}
+
+func TestAuthEnableLongBeforeWatchCreationEndsNoWatch(t *testing.T) {
+	t.Parallel()
+	err := startFixture(t).watchAcrossAuthEnable(t, maxStreamOpenDelay)
+	if !assert.NoError(knownbug.ExpectFailure(t, "5.17"), err) {
+		require.ErrorContains(t, err, "user name is empty")
+	}
 }
 
 func TestEachConnectionWithExpiredTokenMayLogInForItsWatch(t *testing.T) {

@@ -6,14 +6,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
+const bodyLimitBytes = 1 << 20
+
+func rejectLargeBody(_ simstore.Operation, _ string, bodyBytes int) error {
+	if bodyBytes > bodyLimitBytes {
+		return objectstore.ErrTooLarge
+	}
+	return nil
+}
+
 func TestOversizedWriteOnFollowerFailsAlone(t *testing.T) {
-	const bodyLimitBytes = 1 << 20
 	for _, memberCount := range []int{10, 24} {
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
 			t.Parallel()
@@ -21,12 +31,7 @@ func TestOversizedWriteOnFollowerFailsAlone(t *testing.T) {
 			oversizedCounts := map[uint64]int{}
 			c.tuning.FanOut = 2
 			c.adjustConfig = func(config *Config) { config.OnOversized = func(uint64) { oversizedCounts[config.MemberID]++ } }
-			c.bucket.Policy = func(_ simstore.Operation, _ string, bodyBytes int) error {
-				if bodyBytes > bodyLimitBytes {
-					return objectstore.ErrTooLarge
-				}
-				return nil
-			}
+			c.bucket.Policy = rejectLargeBody
 			c.run(func(ctx context.Context) {
 				c.startMembers(ctx, memberCount)
 				c.runLoad(ctx, 5*time.Second, 20, 0)
@@ -48,4 +53,31 @@ func TestOversizedWriteOnFollowerFailsAlone(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The second burst differs from the first only in that the member knows the limit.
+func TestConcurrentWritesBelowBodyLimitSucceed(t *testing.T) {
+	c := newTestCluster(t, 1)
+	oversizedCount := 0
+	c.adjustConfig = func(config *Config) { config.OnOversized = func(uint64) { oversizedCount++ } }
+	c.run(func(ctx context.Context) {
+		c.startMembers(ctx, 1) // A batch takes half of the window, of which this member has the whole.
+		c.runLoad(ctx, 5*time.Second, 20, 0)
+		member := c.members[0]
+		checkBurst := func(reporter assert.TestingT) {
+			oversizedCount = 0
+			clear(member.writeStartedAt)
+			for range 24 {
+				for _, c.paddingBytes = range []int{200_000, 100} {
+					member.startWrite()
+				}
+			}
+			c.sleep(ctx, 5*time.Second)
+			assert.Zero(reporter, oversizedCount, "oversized batches, with %d failed writes", len(member.writeStartedAt))
+		}
+		c.bucket.Policy = rejectLargeBody
+		checkBurst(knownbug.ExpectFailure(t, "10.2"))
+		checkBurst(t)
+		requireAllCompleted(t, c.members)
+	})
 }

@@ -34,7 +34,7 @@ The skipped segment stays in the bucket, and delays each sweep by about 18 s. If
 `TestListedMarkerNeedsNoRead` in `internal/log/retention`, and `TestDeniedMarkersBlockNoRestore` in `internal/replica/recovery`. The original case starts in 9.5 s.
 
 For the PUT: `TestDeniedMarkerBlocksNoSweep`, `TestDeniedMarkerBlocksNoCollection`, `TestAdjacentDeniedRetirementRecordsBlockNoCollection` and `TestDenialOfAllMarkersSkipsNoSegment`. On MinIO, with a marker's file without permissions, 42 segments were retired in 90 s instead of 1, and `verify` passed.
-`TestDeniedMarkerLeavesNoGapBelowFeatureVersion3` has the expected failure.
+`TestManyAdjacentDeniedRetirementRecordsBlockNoCollection` passes with seven denied records, and has the expected failure with eight.
 
 ## Testers' runs
 

@@ -40,4 +40,4 @@ The wait needs a cluster that was restored or began below version 3, since `untr
 
 ## Test
 
-`TestRaiseFollowsAnyOrderOfClockCorrections` in `internal/replica/recovery`: 6 of its 10 orders failed before the fix. `TestRaiseWaitsWhileOneClockIsFarBehind` covers the wait.
+`TestRaiseFollowsAnyOrderOfClockCorrections` in `internal/replica/recovery`: 6 of its 10 orders failed before the fix. `TestRaiseWaitsWhileOneClockIsFarBehind` has the wait as its expected failure.

@@ -28,4 +28,4 @@ In those 3 s, a watch of `clientv3` without credentials is repeated about ten ti
 
 ## Test
 
-`TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch` in `internal/api`.
+`TestAuthEnableBetweenLoginAndWatchCreationEndsNoWatch` in `internal/api`. `TestAuthEnableLongBeforeWatchCreationEndsNoWatch` has the expected failure.

@@ -42,7 +42,7 @@ A member that was killed and then started with the new binary finds its own old 
 
 `TestRaiseAfterDateStepNeedsRunningMember` and `TestRaiseAfterDateStepNeedsRestartedMember` in `tests/identity`.
 For a correction: `TestRaiseAfterDateCorrectionNeedsRunningMember`, and `TestRecordOfEarlierReleaseCountsUntilSeenUnchanged` in `internal/replica/registry`. For `MemberList`: `TestDateStepDoesNotShrinkAdvertisedMembers`.
-For a deleted record: `TestRaiseNeedsMemberWhoseRecordWasDeleted` and `TestPinOfKilledProcessOnlyDelaysRaise`.
+For a deleted record: `TestRaiseNeedsMemberWhoseRecordWasDeleted` and `TestPinOfKilledProcessOnlyDelaysRaise`. `TestRaiseNeedsMemberThatStaysPausedWithoutRecord` has the expected failure.
 
 The tests of 6.26 and 6.34 backdated a record in place of waiting for its expiry, and now wait 90 s as well.
 

@@ -14,6 +14,7 @@ import (
 	"github.com/nilvane/tailrace/internal/dev/devcluster"
 	"github.com/nilvane/tailrace/internal/dev/devstore"
 	"github.com/nilvane/tailrace/internal/replica/registry"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/testtool"
 )
@@ -55,15 +56,29 @@ func TestRaiseAfterDateCorrectionNeedsRunningMember(t *testing.T) {
 // A member whose date has stepped deletes the records that it takes for old.
 func TestRaiseNeedsMemberWhoseRecordWasDeleted(t *testing.T) {
 	t.Parallel()
+	c := startUpgradeBesideUnrecordedMember(t)
+	c.Members[1].Resume()
+	waitForLogLine(t, c.Members[0], `[\"member-1\"]`)
+	requireNoRaise(t, c.Members[0], c.Members[1])
+}
+
+func TestRaiseNeedsMemberThatStaysPausedWithoutRecord(t *testing.T) {
+	t.Parallel()
+	c := startUpgradeBesideUnrecordedMember(t)
+	c.Members[0].WaitReady()
+	assert.NotContains(knownbug.ExpectFailure(t, "6.40"), c.Members[0].ReadLog(), "raised the cluster's feature version")
+	c.Members[1].Kill()
+}
+
+// startUpgradeBesideUnrecordedMember upgrades the first of two members of release 0.3, while the second is paused and has no record.
+func startUpgradeBesideUnrecordedMember(t *testing.T) *testcluster.Cluster {
 	c := startOldPair(t, 0, false)
 	c.Members[0].Stop()
 	c.Members[1].Pause() // Its next heartbeat would write the record again.
 	key := registry.FormatKey(registry.DeriveMemberID(c.Members[1].Name))
 	require.NoError(t, c.Store.Open(t, devcluster.StoreURL).Delete(t.Context(), key))
 	startWaitingMember(t, c.Members[0], "unknown to these members")
-	c.Members[1].Resume()
-	waitForLogLine(t, c.Members[0], `[\"member-1\"]`)
-	requireNoRaise(t, c.Members[0], c.Members[1])
+	return c
 }
 
 func TestPinOfKilledProcessOnlyDelaysRaise(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/log/logstore"
 	"github.com/nilvane/tailrace/internal/objectstore"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
@@ -55,7 +56,12 @@ func TestDeniedRetirementRecordBlocksNoSweep(t *testing.T) {
 // collectBesideDeniedRetirementRecords collects three segments of pageSize positions for 5 minutes, during
 // which the store denies the PUTs under deniedPrefixes.
 func (f fixture) collectBesideDeniedRetirementRecords(ctx context.Context, deniedPrefixes ...string) *Collector {
-	collector := f.newChecksumCollector(ctx, 3*pageSize)
+	return f.collectSegmentsWithDenials(ctx, 3, 5*time.Minute, deniedPrefixes)
+}
+
+func (f fixture) collectSegmentsWithDenials(ctx context.Context, segmentCount uint64, duration time.Duration, deniedPrefixes []string) *Collector {
+	floor := segmentCount * pageSize
+	collector := f.newChecksumCollector(ctx, floor)
 	collector.logStore = f.newLogStore(f.client, pageSize)
 	client := collector.config.Store.(*simstore.Client)
 	client.Intercept = func(operation simstore.Operation, key string) *simstore.Outcome {
@@ -64,11 +70,11 @@ func (f fixture) collectBesideDeniedRetirementRecords(ctx context.Context, denie
 		}
 		return nil
 	}
-	ctx, cancel := f.simulation.WithTimeout(ctx, 5*time.Minute)
+	ctx, cancel := f.simulation.WithTimeout(ctx, duration)
 	defer cancel()
 	for f.simulation.Sleep(ctx, time.Second) == nil {
-		if collector.IsDue(3 * pageSize) {
-			_ = collector.Collect(ctx, 3*pageSize) // It fails only when ctx ends.
+		if collector.IsDue(floor) {
+			_ = collector.Collect(ctx, floor) // It fails only when ctx ends.
 		}
 	}
 	client.Intercept = nil
@@ -97,6 +103,19 @@ func TestAdjacentDeniedRetirementRecordsBlockNoCollection(t *testing.T) {
 		f.runSweep(ctx, collector, 3*pageSize)
 		assert.Len(t, f.bucket.ListKeys(logformat.KeyPrefix), 1)
 	})
+}
+
+func TestManyAdjacentDeniedRetirementRecordsBlockNoCollection(t *testing.T) {
+	var deniedKeys []string
+	for segment := range uint64(maxSkippedSegmentCount + 1) {
+		deniedKeys = append(deniedKeys, logstore.FormatRetirementKey(segment))
+	}
+	for deniedCount, reporter := range map[uint64]assert.TestingT{maxSkippedSegmentCount: t, maxSkippedSegmentCount + 1: knownbug.ExpectFailure(t, "1.43")} {
+		runFixture(t, 1, func(ctx context.Context, f fixture) {
+			f.collectSegmentsWithDenials(ctx, deniedCount+1, 15*time.Minute, deniedKeys[:deniedCount])
+			assert.Equal(reporter, []string{logstore.FormatRetirementKey(deniedCount)}, f.bucket.ListKeys(logstore.RetirementPrefix))
+		})
+	}
 }
 
 func TestDenialOfAllRetirementRecordsSkipsNoSegment(t *testing.T) {

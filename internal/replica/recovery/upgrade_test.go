@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/google/uuid"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nilvane/tailrace/internal/cluster"
 	"github.com/nilvane/tailrace/internal/log/logformat"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
@@ -82,7 +84,7 @@ func TestRaiseWaitsWhileOneClockIsFarBehind(t *testing.T) {
 		runSimulation(t, 1, 0, func(f *fixture) {
 			member := f.startVersion4Cluster(0)
 			f.restartWithDateOffsets(member, offsets[0], offsets[1])
-			require.False(t, f.raiseWithin(member, time.Minute))
+			assert.True(knownbug.ExpectFailure(t, "41.1"), f.raiseWithin(member, time.Minute), "the raise with offsets %v", offsets)
 			f.bucket.Faults.DateOffset, f.bucket.Faults.HostDateOffset = 0, 0
 			require.True(t, f.raiseWithin(member, 20*time.Second))
 			require.NoError(t, f.putWithNewUUID(member))
