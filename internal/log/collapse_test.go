@@ -13,8 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/log/logformat"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simadmission"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -93,14 +94,19 @@ type pendingOverloadWrite struct {
 }
 
 // runOverload continues the load for observationTime after trigger.
-func runOverload(t testing.TB, seed uint64, scenario overloadScenario, trigger overloadTrigger, observationTime time.Duration) *overloadRun {
+func runOverload(t testing.TB, seed uint64, scenario overloadScenario, trigger overloadTrigger, observationTime time.Duration, options ...func(*Config)) *overloadRun {
 	r := &overloadRun{
 		testCluster: newTestCluster(t, seed), overloadScenario: scenario, loadFactor: 1,
 		seconds: make([]overloadSecond, 1), pendingWrites: map[uint64]pendingOverloadWrite{},
 	}
 	r.bucket.Faults = simstore.Faults{LostRequest: 0.0005, LostResponse: 0.0005}
 	r.bucket.OnMutation = func(mutation simstore.Mutation) { r.getCurrentSecond().storedBytes += int64(len(mutation.Body)) }
-	r.adjustConfig = func(config *Config) { config.Apply = r.acknowledgeWrites }
+	r.adjustConfig = func(config *Config) {
+		config.Apply = r.acknowledgeWrites
+		for _, applyOption := range options {
+			applyOption(config)
+		}
+	}
 	r.run(func(ctx context.Context) {
 		r.startMembers(ctx, r.memberCount)
 		r.sleep(ctx, 2*rejoinDelay) // The trees form before the normal latency is measured.
@@ -159,8 +165,7 @@ func (r *overloadRun) sampleLinks(ctx context.Context) {
 func (r *overloadRun) offerWrites(ctx context.Context, member *testMember) {
 	const clusterWritesPerSecond = 500
 	padding := rand.NewChaCha8([32]byte{byte(member.config.MemberID)})
-	gate := &overloadGate{member: member, hasWrites: member.process.NewSignal()}
-	member.process.Go(func() { gate.admitWrites(ctx) })
+	gate := simadmission.StartGate(ctx, member.process, member.GetIntakeLevel, func() bool { return member.Status().IsCongested })
 	for {
 		meanSeconds := float64(r.memberCount) / clusterWritesPerSecond / r.loadFactor
 		if member.process.Sleep(ctx, time.Duration(r.simulation.Random.ExpFloat64()*meanSeconds*float64(time.Second))) != nil {
@@ -171,46 +176,12 @@ func (r *overloadRun) offerWrites(ctx context.Context, member *testMember) {
 		second := r.getCurrentSecond()
 		r.pendingWrites[binary.BigEndian.Uint64(record)] = pendingOverloadWrite{r.simulation.Now(), len(r.seconds) - 1, len(second.latencies)}
 		second.latencies = append(second.latencies, overloadWriteTimeout)
-		gate.writes = append(gate.writes, waitingWrite{record, member.process.Now()})
-		gate.hasWrites.Notify()
-	}
-}
-
-// overloadGate models the gate LogSpace of package admission for one connection.
-type overloadGate struct {
-	member        *testMember
-	writes        []waitingWrite
-	hasWrites     scheduler.Signal
-	sheddingUntil time.Duration
-	// uncongestedAt is the last time at which the links were seen to be free.
-	uncongestedAt time.Duration
-}
-
-type waitingWrite struct {
-	record    []byte
-	arrivedAt time.Duration
-}
-
-func (g *overloadGate) admitWrites(ctx context.Context) {
-	const dispatchInterval, maxBurstWait, maxSheddingWait, sheddingPeriod = 5 * time.Millisecond, 4 * time.Second, 100 * time.Millisecond, 2 * time.Second
-	const maxCongestedWait = 2 * time.Second
-	for timeout := scheduler.NoTimeout; g.hasWrites.Wait(ctx, timeout) == nil; {
-		timeout = scheduler.NoTimeout
-		for now := g.member.process.Now(); len(g.writes) > 0; g.writes = g.writes[1:] {
-			waitingBytes, batchBytes := g.member.GetIntakeLevel()
-			if !g.member.Status().IsCongested {
-				g.uncongestedAt = now
+		gate.Enqueue(len(record), func(refusal error) {
+			if refusal == nil {
+				_, err := member.Append(record)
+				require.NoError(r.t, err)
 			}
-			if wait := now - g.writes[0].arrivedAt; wait > maxBurstWait || min(wait, now-g.uncongestedAt) > maxCongestedWait || now < g.sheddingUntil && wait > maxSheddingWait {
-				g.sheddingUntil = now + sheddingPeriod
-			} else if waitingBytes < batchBytes {
-				_, err := g.member.Append(g.writes[0].record)
-				require.NoError(g.member.cluster.t, err)
-			} else {
-				timeout = dispatchInterval
-				break
-			}
-		}
+		})
 	}
 }
 
@@ -292,6 +263,23 @@ func TestLatencyRecoversAfterOverload(t *testing.T) {
 				assert.LessOrEqual(t, r.computeRecoveryTime(), maxRecoveryTime)
 			})
 		}
+	}
+}
+
+func TestLatencyRecoversAfterOverloadWithoutPeerLinks(t *testing.T) {
+	const maxUnlinkedRecoveryTime = 10 * time.Second
+	for _, trigger := range overloadTriggers {
+		t.Run(trigger.name, func(t *testing.T) {
+			r := runOverload(t, 1, overloadScenario{3, 20 * simlink.Mbps, 0.4e6}, trigger, maxUnlinkedRecoveryTime+2*time.Second, func(config *Config) { config.Transport = nil })
+			t.Log(r.formatSeconds())
+			require.Less(t, r.computeNormalP99(), 250.0, "p99 in ms before the trigger")
+			require.LessOrEqual(t, r.computeRecoveryTime(), maxUnlinkedRecoveryTime)
+			var reporter assert.TestingT = t
+			if trigger.name == "store-stall" {
+				reporter = knownbug.ExpectFailure(t, "11.26")
+			}
+			assert.LessOrEqual(reporter, r.computeRecoveryTime(), maxRecoveryTime)
+		})
 	}
 }
 

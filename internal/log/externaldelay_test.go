@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 )
 
@@ -70,10 +72,15 @@ func withDeepBuffers(trigger overloadTrigger) overloadTrigger {
 	}}
 }
 
+// In about one seed of five, followers stay some seconds behind their parent.
 func TestLatencyRecoversAfterBurstIntoDeepBuffers(t *testing.T) {
 	t.Parallel()
-	r := runOverload(t, 1, overloadScenario{21, 20 * simlink.Mbps, 0.3e6}, withDeepBuffers(overloadTriggers[0]), maxRecoveryTime+3*time.Second)
-	require.LessOrEqual(t, r.computeRecoveryTime(), maxRecoveryTime, r.formatSeconds())
+	const observationTime = maxRecoveryTime + 3*time.Second
+	for seed, reporter := range []assert.TestingT{t, knownbug.ExpectFailure(t, "11.26"), t} {
+		r := runOverload(t, uint64(seed), overloadScenario{21, 20 * simlink.Mbps, 0.3e6}, withDeepBuffers(overloadTriggers[0]), observationTime)
+		require.Less(t, r.computeRecoveryTime(), observationTime, r.formatSeconds())
+		assert.LessOrEqual(reporter, r.computeRecoveryTime(), maxRecoveryTime, r.formatSeconds())
+	}
 }
 
 // BenchmarkDeepBuffers reports means over seeds in simulated time. Run it with -benchtime 3x.

@@ -42,3 +42,25 @@ Small changes shift which seeds fail, so those counts are weak evidence, and eac
 - A member that was 300-600 positions behind needs 5-10 s to survey and replay them. The simulated store's pages of 8 keys and segments of 64 positions limit both to about 110-200 positions a second.
 - Several seeds miss the limit by 100-300 ms, probably because downloads stay limited for `flow.MemoryPeriod`, which adds a round trip.
 - A lagging follower waits for the queue margin again in each segment, because it marks positions as occupied only under a pin. Marking them at once left 19 failed seeds of 19, and was not kept.
+
+## It also shows with peer links
+
+With the real admission gate ([11.75](11.75-copy-of-admission.md)), `TestLatencyRecoversAfterBurstIntoDeepBuffers` took 7 s on its seed. It has 21 linked members, and link buffers of 400 ms. On that seed two followers stay 150-190 positions behind on idle links, while their writes fail.
+
+| Gate | Recovery on seeds 0-9, in seconds |
+|---|---|
+| The tests' copy | 3, 3, 6, 5, 3, 3, 3, 3, 3, 3 |
+| The real one | 4, 7, 4, 5, 7, 3, 4, 3, 4, 4 |
+| The real one, without the second batch for small writes while the links are congested (not kept) | 3, 7, 3, 5, 6, 3, 3, 3, 3, 4 |
+
+So the test had passed by its seed. The second batch costs about half a second, and does not cause the misses. The followers' lag resembles the last item above, but was not traced.
+
+## Test
+
+Two tests in `internal/log` have the expected failure, each with an upper bound:
+
+- `TestLatencyRecoversAfterOverloadWithoutPeerLinks` takes 8 s after a stall of the store. It holds a burst and a drop of the bandwidth to 5 s.
+- `TestLatencyRecoversAfterBurstIntoDeepBuffers` takes 7 s on seed 1. It holds seeds 0 and 2 to 5 s.
+
+The simulation holds linked clusters and single members to 5 s. It allows the others 20 s, and counts those that miss 5 s as `slow recovery without peer links`.
+Its fixed seeds do not require 5 s of them: any change to a replica shifts the draws, after which one in 20 would fail for this bug.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/state/command"
+	"github.com/nilvane/tailrace/internal/testing/simulation/simadmission"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simlink"
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
@@ -28,8 +29,6 @@ const (
 	latencySampleTime    = 3 * time.Second
 	bulkWritesPerSecond  = 30
 	bulkWriteTimeout     = 5 * time.Second
-	maxAdmissionWait     = 2 * time.Second
-	admissionInterval    = 10 * time.Millisecond
 )
 
 // overloadTriggers take turns by seed, so that any four consecutive seeds cover them all.
@@ -77,6 +76,7 @@ type bulkLoad struct {
 	writeBytes int
 	// sample receives the latencies of the writes that start while it is set.
 	sample *[]time.Duration
+	gates  map[*generation]*simadmission.Gate
 }
 
 func (l *bulkLoad) offerWrites(ctx context.Context, group *scheduler.Group) error {
@@ -100,27 +100,30 @@ func (l *bulkLoad) sendWrite(ctx context.Context) {
 		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: padding}}}},
 	}}
 	l.nameOperation(&proposal)
+	write := l.admitWrite(ctx, len(padding), l.newWrite(proposal))
 	ctx, cancel := w.WithTimeout(ctx, bulkWriteTimeout)
 	defer cancel()
 	startTime, sample, index := w.Now(), l.sample, 0
 	if sample != nil {
 		index, *sample = len(*sample), append(*sample, bulkWriteTimeout)
 	}
-	if chooseOne(w.Random, w.members...).process.call(ctx, l.admitWrite(l.newWrite(proposal))) && sample != nil {
+	if chooseOne(w.Random, w.members...).process.call(ctx, write) && sample != nil {
 		(*sample)[index] = w.Now() - startTime
 	}
 }
 
-// admitWrite models the gate LogSpace of package admission, which is outside the simulation.
-func (l *bulkLoad) admitWrite(write handler) handler {
+// admitWrite passes write through the gate LogSpace of package admission. The gates work until loadCtx ends.
+func (l *bulkLoad) admitWrite(loadCtx context.Context, byteCount int, write handler) handler {
 	return func(ctx context.Context, g *generation) bool {
-		w := l.simulatedCluster
-		for deadline := w.Now() + maxAdmissionWait; w.Now() < deadline; _ = w.Sleep(ctx, admissionInterval) { // ctx never ends.
-			if waitingBytes, batchBytes := g.Log().GetIntakeLevel(); waitingBytes < batchBytes {
-				return write(ctx, g)
-			}
+		if l.gates[g] == nil {
+			l.gates[g] = simadmission.StartGate(loadCtx, g.process, g.Log().GetIntakeLevel, func() bool { return g.Log().Status().IsCongested })
 		}
-		return false
+		decided, isAdmitted := g.process.NewLatch(), false
+		l.gates[g].Enqueue(byteCount, func(refusal error) {
+			isAdmitted = refusal == nil
+			decided.Open()
+		})
+		return decided.Wait(loadCtx) == nil && isAdmitted && write(ctx, g)
 	}
 }
 
@@ -148,7 +151,7 @@ func (w *simulatedCluster) checkRecoveryFromOverload(ctx context.Context) {
 	group, ctx := scheduler.NewGroup(ctx, w)
 	// A member that sends each byte to every peer and to the store uses a quarter of its link.
 	normalBytes := int(rate) / bulkWritesPerSecond / len(w.members) / 4
-	load := &bulkLoad{client: newClient(w, -2), writeBytes: normalBytes}
+	load := &bulkLoad{client: newClient(w, -2), writeBytes: normalBytes, gates: map[*generation]*simadmission.Gate{}}
 	group.Go(func() error { return load.offerWrites(ctx, group) })
 	normalLatency := load.measureLatency(ctx)
 
@@ -174,7 +177,7 @@ func (w *simulatedCluster) checkRecoveryFromOverload(ctx context.Context) {
 	}
 
 	endTime, recoveryTime := w.Now(), overloadRecoveryTime
-	if !w.scenario.HasPeers || w.scenario.HasPermanentPeerFaults {
+	if len(w.members) > 1 && (!w.scenario.HasPeers || w.scenario.HasPermanentPeerFaults) {
 		recoveryTime = unlinkedRecoveryTime
 	}
 	for _ = w.Sleep(ctx, overloadRecoveryTime); ; {
@@ -186,6 +189,7 @@ func (w *simulatedCluster) checkRecoveryFromOverload(ctx context.Context) {
 			w.failf(propertyRecovery, "%v after %q of %v, the write p90 is %v; before, it was %v", elapsed, trigger, duration, latency, normalLatency)
 			break
 		}
+		w.recorder.addCount("overload: slow recovery without peer links (11.26)", 1)
 	}
 	cancel()
 	_ = group.Wait() // The tasks return only the error of ctx.
