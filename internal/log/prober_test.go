@@ -129,8 +129,8 @@ func TestOneProberSpendsTheBudgetAndOthersKeepSamples(t *testing.T) {
 		c := newTestCluster(t, 1)
 		c.run(func(ctx context.Context) {
 			c.startMembers(ctx, memberCount)
-			// The core of members that start together can change for 5 s, and need not hold the lowest ID.
-			c.runLoad(ctx, 6*time.Second, 10, 300)
+			// The core of members that start together need not hold the lowest ID.
+			c.runLoad(ctx, 3*time.Second, 10, 300)
 			proberIndex := slices.IndexFunc(c.members, func(member *testMember) bool { return isInCore(member.Status()) })
 			counts := c.countGets(ctx, 10)
 			assert.Greater(t, float64(counts[proberIndex]), 5*shareGetCount)

@@ -86,6 +86,11 @@ func TestThrottlingSeldomExpiresTailCheck(t *testing.T) {
 			c.bucket.Faults.Throttle = 0.8
 			c.runLoad(ctx, 3*time.Minute, 0.4, 0.4)
 		})
+		maxCount := 25
+		if seed == 1 {
+			maxCount = 8
+		}
+		require.LessOrEqual(t, c.bucket.RequestCounts[simstore.OperationList], maxCount, "surveys of seed %d", seed)
 		surveyCount += c.bucket.RequestCounts[simstore.OperationList]
 	}
 	require.Less(t, float64(surveyCount)/seedCount, 8.0, "surveys of 3 members in 3 minutes")

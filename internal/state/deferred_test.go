@@ -137,32 +137,37 @@ func TestLackOfSpaceEndsTheHoldsOfRetries(t *testing.T) {
 func TestEventsAreBoundedAndChangeNoResult(t *testing.T) {
 	gapCount := 0
 	for seed := range uint64(8) {
-		generator := commandtest.NewGenerator(seed)
-		origin, follower := newHarness(t), newHarness(t)
-		entries, hashes := generateLog(origin, generator)
-		const eventLimit = 600
-		follower.SetEventLimit(eventLimit)
-		for start := 0; start < len(entries); start += 5 {
-			nextRevision := follower.Revision() + 1
-			applied, err := follower.Apply(entries[start : start+5])
-			require.NoError(t, err)
-			require.Equal(t, hashes[start:start+5], applied.Hashes)
-			size := 0
-			for index, event := range applied.Events {
-				if event.IsGap {
-					require.Zero(t, index)
-					gapCount++
-				} else {
-					require.LessOrEqual(t, event.Kv.ModRevision, nextRevision, "a revision is missing")
-					size += event.Size()
-				}
-				nextRevision = event.Kv.ModRevision + 1
-			}
-			require.Equal(t, follower.Revision()+1, nextRevision)
-			require.LessOrEqual(t, size, eventLimit)
-		}
+		gapCount += applyWithEventLimit(t, seed, 600)
+		require.Positive(t, applyWithEventLimit(t, seed, 300), "gaps of seed %d", seed)
 	}
 	require.GreaterOrEqual(t, gapCount, 8)
+}
+
+func applyWithEventLimit(t *testing.T, seed uint64, eventLimit int64) (gapCount int) {
+	generator := commandtest.NewGenerator(seed)
+	origin, follower := newHarness(t), newHarness(t)
+	entries, hashes := generateLog(origin, generator)
+	follower.SetEventLimit(eventLimit)
+	for start := 0; start < len(entries); start += 5 {
+		nextRevision := follower.Revision() + 1
+		applied, err := follower.Apply(entries[start : start+5])
+		require.NoError(t, err)
+		require.Equal(t, hashes[start:start+5], applied.Hashes)
+		size := 0
+		for index, event := range applied.Events {
+			if event.IsGap {
+				require.Zero(t, index)
+				gapCount++
+			} else {
+				require.LessOrEqual(t, event.Kv.ModRevision, nextRevision, "a revision is missing")
+				size += event.Size()
+			}
+			nextRevision = event.Kv.ModRevision + 1
+		}
+		require.Equal(t, follower.Revision()+1, nextRevision)
+		require.LessOrEqual(t, int64(size), eventLimit)
+	}
+	return gapCount
 }
 
 func TestDroppedEventsDoNotChangeWhichDeletionIsDeferred(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -153,13 +154,18 @@ func BenchmarkGrantBurst(b *testing.B) {
 		delays := make([]time.Duration, *benchmarkLeaseCount)
 		held := make(keepAlives, len(delays))
 		var firstResponses sync.WaitGroup
+		var timeoutCount atomic.Int64
 		runConcurrently(b, len(delays), 4000, func(index int) error {
 			if time.Since(start) > benchmarkTTL {
 				return nil
 			}
 			client := clients[index%len(clients)]
 			id, err := grantWithKey(ctx, client, *benchmarkGrantTTL)
-			if time.Since(start) > benchmarkTTL || errors.Is(err, rpctypes.ErrTimeout) {
+			if time.Since(start) > benchmarkTTL {
+				return nil
+			}
+			if errors.Is(err, rpctypes.ErrTimeout) {
+				timeoutCount.Add(1)
 				return nil
 			}
 			if err != nil {
@@ -179,6 +185,7 @@ func BenchmarkGrantBurst(b *testing.B) {
 		delays = slices.DeleteFunc(delays, func(delay time.Duration) bool { return delay == 0 })
 		slices.Sort(delays)
 		b.ReportMetric(float64(len(delays)), "granted")
+		b.ReportMetric(float64(timeoutCount.Load()), "timed-out")
 		b.ReportMetric(delays[len(delays)*99/100].Seconds(), "first-response-p99-s")
 		b.ReportMetric(delays[len(delays)-1].Seconds(), "first-response-max-s")
 		b.ReportMetric(float64(held.countClosed()), "given-up")

@@ -1,6 +1,7 @@
 package storetest
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/nilvane/tailrace/internal/base/scheduler"
 	"github.com/nilvane/tailrace/internal/objectstore"
 	"github.com/nilvane/tailrace/internal/objectstore/selftest"
+	"github.com/nilvane/tailrace/internal/testing/testassert"
 )
 
 // Server is a running server, with the provider's part of the checks.
@@ -107,6 +109,8 @@ func (f backendFixture) checkMissingBucket(t *testing.T) {
 	}
 	require.NoError(t, backend.CreateBucket(t.Context()))
 	assert.ErrorIs(t, getError(f.openBackend(t, backend.Location().String()).Get(t.Context(), "key")), objectstore.ErrNotFound)
+	// The client of a directory bucket repeats its last failure to create a session until the next attempt.
+	testassert.WaitUntil(t, "the first client finds the bucket", func() bool { return errors.Is(getError(backend.Get(t.Context(), "key")), objectstore.ErrNotFound) })
 }
 
 // checkOpenParent covers what the refusal of a nested prefix needs.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"github.com/nilvane/tailrace/internal/log"
@@ -18,15 +19,15 @@ const (
 	faultBudgetFactor = 1.5
 	// getBudgetFactor is the GET budget relative to the PUT budget.
 	getBudgetFactor = 4
+	// probeRequestRate is the PUTs and GETs a second with which one replica tests a log store.
+	probeRequestRate = 10
 )
 
 // budgetChecker bounds the requests for log objects in every budgetWindow.
 type budgetChecker struct {
-	puts, gets requestWindow
+	puts, gets, probes requestWindow
 	// readKeys exempts a replica's first GET of each position, since replay is as fast as the store allows.
 	readKeys map[readKey]bool
-	// getsPerRead is the most GETs that one read of a position sends to the bucket.
-	getsPerRead int
 }
 
 type readKey struct {
@@ -48,15 +49,19 @@ type windowRequest struct {
 func newBudgetChecker() *budgetChecker {
 	return &budgetChecker{
 		puts: requestWindow{senderCounts: map[*generation]int{}}, gets: requestWindow{senderCounts: map[*generation]int{}},
-		readKeys: map[readKey]bool{}, getsPerRead: 1,
+		readKeys: map[readKey]bool{}, probes: requestWindow{senderCounts: map[*generation]int{}},
 	}
 }
 
 func (c *budgetChecker) observeRequest(p *process, operation simstore.Operation, key string) {
-	if _, isEntry := logformat.ParseKey(key); !isEntry || p.generation == nil {
+	if !strings.HasPrefix(key, logformat.KeyPrefix) || p.generation == nil {
 		return
 	}
 	w := p.simulatedCluster
+	if _, isEntry := logformat.ParseKey(key); !isEntry {
+		c.observeProbe(p, operation)
+		return
+	}
 	window, rate := &c.puts, cmp.Or(w.scenario.Tuning.PutBudget, log.DefaultPutBudget)
 	switch read := (readKey{p.generation, key}); {
 	case operation == simstore.OperationCreate:
@@ -66,13 +71,24 @@ func (c *budgetChecker) observeRequest(p *process, operation simstore.Operation,
 		c.readKeys[read] = true
 		return
 	default:
-		window, rate = &c.gets, c.getsPerRead*getBudgetFactor*rate
+		window, rate = &c.gets, getBudgetFactor*rate
 	}
 	window.addRequest(windowRequest{w.Now(), p.generation})
 	// Each replica starts with a full token bucket.
 	limit := int(faultBudgetFactor*float64(rate)*budgetWindow.Seconds()) + pacing.BurstCount*len(window.senderCounts)
 	if len(window.requests) > limit {
 		w.failf(propertyBudget, "%d requests of kind %v in %v, above the limit of %d", len(window.requests), operation, budgetWindow, limit)
+	}
+}
+
+func (c *budgetChecker) observeProbe(p *process, operation simstore.Operation) {
+	if operation != simstore.OperationCreate && operation != simstore.OperationGet {
+		return
+	}
+	w := p.simulatedCluster
+	c.probes.addRequest(windowRequest{w.Now(), p.generation})
+	if count, limit := c.probes.senderCounts[p.generation], int(faultBudgetFactor*probeRequestRate*budgetWindow.Seconds()); count > limit {
+		w.failf(propertyBudget, "%s sent %d requests for probes in %v, above the limit of %d", p.name, count, budgetWindow, limit)
 	}
 }
 

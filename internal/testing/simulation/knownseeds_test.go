@@ -23,3 +23,21 @@ func TestMemorySnapshotPrecedesBackwardDateStep(t *testing.T) {
 	const seed = 8_000_771_007
 	assert.NoError(t, simulation.RunSeed(seed, nil).Err)
 }
+
+// The simulation itself was wrong in these seeds.
+func TestSeedsOfFalseViolations(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"a raise delays a member that has caught up":        7_206_468,
+		"the renewer restarts between short stalls":         8_000_000_102,
+		"the renewer restarts between refused writes":       8_000_000_142,
+		"a restarted member has not seen a renewal":         8_000_000_335,
+		"a member has yet to find the end of the log":       8_000_000_646,
+		"a grant is refused for its date":                   8_000_001_364,
+		"a late copy of a stray lands in an emptied bucket": 20_000_500_869,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			assert.NoError(t, simulation.RunSeed(seed, nil).Err)
+		})
+	}
+}

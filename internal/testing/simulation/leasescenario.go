@@ -126,11 +126,12 @@ func (w *simulatedCluster) extendInterruption(index int) {
 	}
 }
 
-// recordReplayEnds polls until every member has applied position. A member that cannot write gets no pin, so it falls behind.
+// recordReplayEnds polls until every member has applied position, and has found the end of the log.
+// A member that cannot write gets no pin, so it falls behind.
 func (w *simulatedCluster) recordReplayEnds(position uint64) {
 	isReplaying := false
 	for _, m := range w.members {
-		if g := m.process.generation; g != nil && g.State().Position() < position {
+		if g := m.process.generation; g != nil && (g.State().Position() < position || !g.IsStoreReachable()) {
 			w.checker.leases.replayEnds[m.process.name], isReplaying = w.Now(), true
 		}
 	}
@@ -159,10 +160,11 @@ func injectPauseDuringGrant(w *simulatedCluster, target *member, _ func()) {
 	})
 }
 
-// grantLease returns 0 if ctx ends first.
+// grantLease returns 0 if ctx ends first. It repeats a grant whose request ID is refused for its date.
 func (c *client) grantLease(ctx context.Context, ttl time.Duration) int64 {
 	for ctx.Err() == nil {
-		if id := c.simulatedCluster.newOperationID(); c.write(ctx, command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: int64(ttl / time.Second)}}) {
+		if id := c.simulatedCluster.newOperationID(); c.write(ctx, command.Command{LeaseGrant: &pb.LeaseGrantRequest{ID: id, TTL: int64(ttl / time.Second)}}) &&
+			c.simulatedCluster.checker.leases.grantedTTLs[id] != 0 {
 			return id
 		}
 	}
@@ -197,20 +199,44 @@ func (c *client) holdLease(ctx context.Context) error {
 }
 
 // abandonLeases requires one lease after another to expire within its TTL, the interruptions and one grace period.
+// If a restart has removed its renewer, the failover and reconnect periods apply instead.
 func (c *client) abandonLeases(ctx context.Context) error {
 	w, leases := c.simulatedCluster, c.simulatedCluster.checker.leases
 	for ctx.Err() == nil {
 		ttl := chooseOne[time.Duration](w.Random, 3, 5, 12) * time.Second
 		id := c.grantLease(ctx, ttl)
 		for w.Sleep(ctx, retryDelay) == nil && w.oracle.reference.leases[id] != 0 {
-			grantedAt := leases.commitTimes[w.oracle.reference.leases[id]]
-			if served := w.Now() - grantedAt - leases.sumInterruptions(grantedAt); served > ttl+min(ttl, maxGracePeriod)+expiryAllowance {
+			position := w.oracle.reference.leases[id]
+			grantedAt := leases.commitTimes[position]
+			startTime, timeout := grantedAt, ttl+min(ttl, maxGracePeriod)+expiryAllowance
+			if leases.hasLostRenewer(id, position) {
+				startTime, timeout = max(grantedAt, w.findEarliestReadyTime()), w.computeExpiryTimeout(ttl)
+			}
+			if served := w.Now() - startTime - leases.sumInterruptions(startTime); served > timeout {
 				w.failf(propertyLeaseExpiry, "lease %d with TTL %v, granted at %v, has outlasted %v without a fault", id, ttl, grantedAt, served)
 				return nil
 			}
 		}
 	}
 	return ctx.Err()
+}
+
+// hasLostRenewer reports whether a member has restarted, and no running process has proposed the renewal at position.
+func (c *leaseChecker) hasLostRenewer(id int64, position uint64) bool {
+	members := c.simulatedCluster.members
+	return slices.ContainsFunc(members, func(m *member) bool { return m.startCount > 1 }) &&
+		!slices.ContainsFunc(members, func(m *member) bool { return c.ownRenewals[ownRenewal{m.process.generation, id, position}] })
+}
+
+// findEarliestReadyTime returns since when the longest serving process has served, or the present time if none serves.
+func (w *simulatedCluster) findEarliestReadyTime() time.Duration {
+	earliest := w.Now()
+	for _, m := range w.members {
+		if g := m.process.generation; g != nil && g.isReady {
+			earliest = min(earliest, g.readyAt)
+		}
+	}
+	return earliest
 }
 
 // sumInterruptions returns how much of the time since start was in an interruption.
@@ -257,7 +283,8 @@ func (c *leaseChecker) checkRemainingTTL(g *generation, id int64, ttl time.Durat
 	}
 	// The member saw the renewal if it ran undisturbed from before it.
 	seenSince := renewedAt - maxTTLError
-	if w.scenario.LeaseFault != "" && seenSince > c.replayEnds[g.process.name] && c.sumInterruptions(seenSince) == 0 && g.State().Position() >= position && reported < remaining-maxTTLError {
+	hasRestartedSince := g.process.member.startCount > 1 && g.readyAt > seenSince
+	if w.scenario.LeaseFault != "" && !hasRestartedSince && seenSince > c.replayEnds[g.process.name] && c.sumInterruptions(seenSince) == 0 && g.State().Position() >= position && reported < remaining-maxTTLError {
 		w.failf(propertyLeaseExpiry, "%s reports a TTL of only %v for lease %d, which has %v left", g.process.name, reported, id, remaining)
 	}
 }

@@ -112,7 +112,6 @@ func (w *simulatedCluster) createLogStores() {
 	var buckets [logBucketCount]cluster.LogBucket
 	for index := range buckets {
 		b := &logBucket{Bucket: simstore.NewBucket(w.Simulation), url: fmt.Sprint("s3://log-", index), budget: newBudgetChecker()}
-		b.budget.getsPerRead = 2 // A read may repeat its GET of each bucket.
 		b.DrawLatency = func() time.Duration { return w.bucket.DrawLatency() }
 		b.SplitLatency, b.ListPageSize = w.scenario.SplitLatency, w.scenario.ListPageSize
 		if index < w.scenario.LogStoreCount {
@@ -290,10 +289,27 @@ func injectLogStoreReplacement(w *simulatedCluster, _ *member, _ func()) {
 // checkRedundancy requires the log to return to all buckets of the layout, with checkpoints that make the earlier chains dispensable.
 func (w *simulatedCluster) checkRedundancy(ctx context.Context) {
 	w.waitWithTimeout(ctx, redundancyTimeout, propertyRedundancy, "the log was redundant again", func(context.Context) bool {
+		w.removeCopiedStrays()
 		last := w.chains.getLast()
 		return last.survivor.URL == "" && last.Head.URL == w.identity.Log.HeadURL && last.Tail.URL == w.identity.Log.TailURL && w.chains.countIntactCopies(last, nil) == len(w.identity.Log.ListURLs()) &&
 			w.chains.checkpointedPosition >= last.FirstSegment*w.scenario.SegmentSize
 	})
+}
+
+// removeCopiedStrays does what members ask of the operator if a late copy of another cluster's entry lands in an emptied bucket.
+func (w *simulatedCluster) removeCopiedStrays() {
+	for _, b := range w.logBuckets {
+		if _, hasMarker := b.Lookup(cluster.IdentityKey); hasMarker {
+			continue
+		}
+		for _, chain := range w.chains.chains {
+			for position, stray := range chain.tailStrays {
+				if object, _ := b.Lookup(logformat.FormatKey(position)); slices.Equal(object, stray) {
+					b.removeSilently(logformat.FormatKey(position))
+				}
+			}
+		}
+	}
 }
 
 // loseLogStore follows checkRedundancy while no member runs. The bucket may stay unreachable.

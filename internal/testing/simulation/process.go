@@ -26,7 +26,11 @@ import (
 	"github.com/nilvane/tailrace/internal/testing/simulation/simstore"
 )
 
-const restoreDelay = 200 * time.Millisecond
+const (
+	restoreDelay = 200 * time.Millisecond
+	// minRestoreLag is the number of positions below which a serving member always replays.
+	minRestoreLag = 1024
+)
 
 // process does what package member does in a real process: it runs the registry
 // and one replica after another.
@@ -60,6 +64,8 @@ type process struct {
 	recentMessages, earlierMessages []receivedMessage
 	// peerCount other members are known to the log.
 	peerCount int
+	// maxLag is the most positions by which the latest replica was behind the log.
+	maxLag uint64
 }
 
 // generation is one open replica.
@@ -215,6 +221,9 @@ func (p *process) runGenerations(ctx context.Context) error {
 		case errors.Is(err, retry.ErrUnreadable) && p.simulatedCluster.chains != nil:
 			p.logger.Info("restoring after the failure of an earlier chain", "error", err)
 		case errors.Is(err, restore.ErrFarBehind):
+			if p.maxLag < minRestoreLag {
+				p.simulatedCluster.failf(propertyProgress, "%s restores instead of a replay, but was at most %d positions behind", p.name, p.maxLag)
+			}
 			p.logger.Info("restoring instead of a long replay", "error", err)
 		case p.member.wasDiskDamaged:
 			p.logger.Info("restoring after disk damage", "error", err)
@@ -236,6 +245,7 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 		Tuning: w.scenario.Tuning, Checkpoints: w.scenario.Checkpoints, LogRetention: w.scenario.LogRetention, LeasePeriods: w.scenario.LeasePeriods,
 		OnApplied: func(entries []state.Entry, applied state.Applied) {
 			if !p.isCrashed.Load() {
+				p.observeLag(entries[0].Position - 1)
 				w.checker.checkApplied(g, entries, applied)
 				w.checker.leases.checkOwnExpiries(g, entries, applied.Leases)
 			}
@@ -250,16 +260,19 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	if !p.isCrashed.Load() {
 		w.checker.checkOpenedState(g)
 	}
-	p.generation = g
+	g.Leases().SetAcceptsRenewals(false)
+	p.generation, p.maxLag = g, 0
 	p.updatePeers()
 	g.handlers, _ = scheduler.NewGroup(context.Background(), p)
 	raiseCtx, stopRaise := p.WithCancel(ctx)
 	g.handlers.Go(func() error {
 		g.isReady, g.readyAt = g.RaiseToServingVersion(raiseCtx, upgradeGuard{}) == nil && g.WaitReady(ctx) == nil, w.Now()
+		g.Leases().SetAcceptsRenewals(g.isReady)
 		return nil
 	})
 	err = g.Run(ctx)
 	stopRaise()
+	p.observeLag(g.State().Position())
 	p.generation = nil
 	_ = g.handlers.Wait() // Handlers return no error.
 
@@ -272,6 +285,10 @@ func (p *process) runGeneration(ctx context.Context) (err error) {
 	w.recorder.addCount("claim: hole", int(counters.HoleCount))
 	w.recorder.addCount("claim: unknown outcome", int(counters.UnknownOutcomeCount))
 	return errors.Join(err, g.Close())
+}
+
+func (p *process) observeLag(position uint64) {
+	p.maxLag = max(p.maxLag, max(p.simulatedCluster.oracle.reference.getPosition(), position)-position)
 }
 
 // handler serves one request of a client, and reports whether it answered.

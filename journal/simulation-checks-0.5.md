@@ -1,0 +1,31 @@
+# False violations and restored checks of the simulation
+
+## Seeds in which the simulation was wrong
+
+Each was traced, and is in `TestSeedsOfFalseViolations`. The seeds of date jumps restart members, also in the lease scenarios that otherwise have no restart. Of 150 such seeds, 9 still failed after the first correction below.
+
+| Seed | Report | Cause | Correction |
+|---|---|---|---|
+| 8000000102, 8000000142 | A late expiry | The renewer had restarted, so the failover and reconnect periods applied | Such a lease has the documented bound, from the time at which a member serves. Every other keeps the tight one. |
+| 8000000335 | A TTL that is too low | The member had restarted after the renewal | It is checked for the renewals since it serves |
+| 8000000646 | The same | After 10 s of refused writes, the member had replayed the missed entries, but its reads still timed out | A replay lasts until the member reports the store as reachable |
+| 8000001364 | A renewed lease has expired | The grant was refused for the date of its request ID, and the client took that for a success | The client repeats it |
+| 7206468 | An expiry within the reconnect period | The timers ran from 2.1 s, while a pending raise kept the member from serving until 4.5 s. A real member stops them until it serves. | The simulated process calls `SetAcceptsRenewals` too. The checker is unchanged. |
+| 20000500869 | The mirror does not return | A late copy of another cluster's stray entry landed in an emptied bucket. Members refuse that bucket, and ask the operator to empty it. | The simulation removes exactly that object |
+
+**Seed 8000001620 still fails.** The store refuses writes for 12 s. A member without peer links then counts as isolated, although the store answers GETs, and gives its own leases the reconnect period. The expiry is late, never early. It was 1 of 200 lease scenarios with date jumps.
+
+## Restored checks
+
+| Check | Now |
+|---|---|
+| GETs of a log store | The same budget as the main bucket, instead of twice that. None of 650 mirrored seeds exceeded it; 500 of them had the lowest PUT budget. |
+| Probes of a log store | They were not counted. In the budget of the entries, 1 of those seeds exceeded it by one request, because members do not pace them with it. They have their own limit for each replica. |
+| `ErrFarBehind` | It requires that the replica was at least 1,024 positions behind |
+| `TestEventsAreBoundedAndChangeNoResult` | A gap in each seed, at a second limit |
+| `TestThrottlingSeldomExpiresTailCheck` | The first limit on its first seed, and one on every seed, beside the mean |
+| `TestOneProberSpendsTheBudgetAndOthersKeepSamples` | A warm-up of 3 s |
+| `TestRefusedWritesAreRepeatedWithinABudget` | 5 s for the median of seven trials. One trial in 400 took 5.02 s, because the backoffs are random. |
+| The contract's `MissingBucket` | The client that has seen the bucket missing must find it too |
+| The pacing of grants | `TestBacklogOfRenewalsOnSaturatedProcessorsLimitsTheGrants` uses real renewals, and the real detector of saturation |
+| `BenchmarkGrantBurst` | It reports the grants that time out |
