@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -134,8 +135,25 @@ func (f *fixture) runFaultOnMembers(fault fault, permutation []int) {
 	}
 }
 
+// waitForLockCoverage extends the load, because the faults can end before abandoned leases have passed the locks on.
+// After its timeout, checkHistory reports what is missing.
+func (f *fixture) waitForLockCoverage() {
+	const minOwnershipCount, timeout = 4, 30 * time.Second
+	hasRefusal := func(ownership historycheck.Ownership) bool {
+		return slices.ContainsFunc(ownership.Writes, func(write historycheck.FencedWrite) bool { return !write.IsAccepted })
+	}
+	for deadline, isCovered := time.Now().Add(timeout), false; !isCovered && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		f.recorder.updateHistory(func(h *historycheck.History) {
+			isCovered = len(h.Locks.Ownerships) >= minOwnershipCount && slices.ContainsFunc(h.Locks.Ownerships, hasRefusal)
+		})
+	}
+}
+
 // checkHistory keeps the history in a file if the test fails.
 func (f *fixture) checkHistory() {
+	if f.recorder.config.hasWorkload(historycheck.Locks) {
+		f.waitForLockCoverage()
+	}
 	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
 	defer cancel()
 	recorded, err := f.recorder.Finish(ctx)

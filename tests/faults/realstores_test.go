@@ -3,7 +3,6 @@
 package faults
 
 import (
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -22,20 +21,6 @@ var pauseStore = fault{"pause the store", func(f *fixture, _ *member, _ []*membe
 	require.NoError(f.t, f.Store.Process.Signal(syscall.SIGCONT))
 }}
 
-// waitForLockCoverage extends the load, because the faults can end before abandoned leases have passed the locks on.
-// After its timeout, checkHistory reports what is missing.
-func (f *fixture) waitForLockCoverage() {
-	const minOwnershipCount, timeout = 4, 30 * time.Second
-	hasRefusal := func(ownership historycheck.Ownership) bool {
-		return slices.ContainsFunc(ownership.Writes, func(write historycheck.FencedWrite) bool { return !write.IsAccepted })
-	}
-	for deadline, isCovered := time.Now().Add(timeout), false; !isCovered && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		f.recorder.updateHistory(func(h *historycheck.History) {
-			isCovered = len(h.Locks.Ownerships) >= minOwnershipCount && slices.ContainsFunc(h.Locks.Ownerships, hasRefusal)
-		})
-	}
-}
-
 func TestFaultsOnRealStores(t *testing.T) {
 	for _, kind := range []teststore.Kind{teststore.MinIO, teststore.SeaweedFS, teststore.Azurite, teststore.FakeGCS} {
 		t.Run(string(kind), func(t *testing.T) {
@@ -46,7 +31,6 @@ func TestFaultsOnRealStores(t *testing.T) {
 				"pause a member across a truncation", "cut all peer links"), pauseStore) {
 				f.runFault(fault)
 			}
-			f.waitForLockCoverage()
 			// The load ends first, because it leaves an emulator no capacity.
 			f.checkHistory()
 			command := testcluster.NewCommand(t, waitTimeout, "check-store", "--assume-durable-store", "--rounds", "20")
