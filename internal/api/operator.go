@@ -11,6 +11,7 @@ import (
 
 	"github.com/nilvane/tailrace/internal/api/adminpb"
 	"github.com/nilvane/tailrace/internal/base/keyrange"
+	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
@@ -102,7 +103,7 @@ func (s *operatorService) GetSession(ctx context.Context, _ *adminpb.SessionRequ
 	limits := s.getLimits().WithDefaults()
 	return &adminpb.SessionResponse{
 		Header: s.newCurrentHeader(), User: formatName(identity.User), IsOperator: s.checkOperator(s.state.Auth(), identity) == nil,
-		StoreDate: s.getStoreDate(), MaxTxnOps: limits.TxnOperations, MaxRequestBytes: limits.RequestBytes,
+		StoreDate: s.getStoreDate(), MaxTxnOps: state.GetConditionalPutLimit(limits), MaxRequestBytes: limits.RequestBytes,
 	}, nil
 }
 

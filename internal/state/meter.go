@@ -256,3 +256,8 @@ func (m *workMeter) encodeDebt(w *codec.Writer) {
 func (m *workMeter) decodeDebt(r *codec.Reader) {
 	m.debt, m.unusedMillis = work{keys: r.ReadInt(), bytes: r.ReadInt()}, r.ReadInt()
 }
+
+// GetConditionalPutLimit returns how many keys a flat transaction can both compare and put.
+func GetConditionalPutLimit(limits command.WorkLimits) int64 {
+	return min(limits.TxnOperations, limits.CommandKeys/(lookupCost+writeCost))
+}

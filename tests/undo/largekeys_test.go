@@ -44,3 +44,19 @@ func TestRevertSkipsChangedKeysWhoseValuesExceedOneResponse(t *testing.T) {
 	assert.Equal(t, changedCount, strings.Count(output, "skip-changed \""))
 	assert.Contains(t, output, fmt.Sprintf("Reverted %d keys", keyCount-changedCount))
 }
+
+func TestRevertSplitsKeysThatExceedTheCostOfOneCommand(t *testing.T) {
+	t.Parallel()
+	const keyCount = 10_000
+	f := newFixture(t, testcluster.Options{MemberCount: 1})
+	f.requireOutput("settings", f.formatEndpointsFlag(), "--max-txn-ops", fmt.Sprint(keyCount), "--max-command-keys", "114688")
+	puts := make([]clientv3.Op, keyCount)
+	for index := range puts {
+		puts[index] = clientv3.OpPut(fmt.Sprintf("/routes/%05d", index), "value")
+	}
+	revision := testassert.RequireOK(f.client.Txn(t.Context()).Then(puts...).Commit())(t).Header.Revision
+	testassert.RequireOK(f.client.Delete(t.Context(), "/routes/", clientv3.WithPrefix()))(t)
+
+	testassert.RequireOK(f.runRevert("--revision", fmt.Sprint(revision), "--yes", "--allow-split"))(t)
+	assert.Len(t, f.readValues("/routes/"), keyCount)
+}
