@@ -212,8 +212,15 @@ func (c *candidate) release(ctx context.Context) error {
 
 // revokeCreation spends requestID on a write without an effect. The write that was sent under it has
 // then either applied or never will, so a later read that finds no key proves that none is created.
-func (c *candidate) revokeCreation(ctx context.Context, requestID string) error {
-	_, err := c.session.Client().Txn(WithRequestID(ctx, requestID)).If(c.compareCreateRevision(-1)).Then(clientv3.OpDelete(c.key)).Commit()
+func (c *candidate) revokeCreation(ctx context.Context, requestID string) (err error) {
+	// A refusal settles the ID, but the retry policy reports it as a timeout while another copy waits on a paused member.
+	const maxCallCount = 3
+	for range maxCallCount {
+		_, err = c.session.Client().Txn(WithRequestID(ctx, requestID)).If(c.compareCreateRevision(-1)).Then(clientv3.OpDelete(c.key)).Commit()
+		if !errors.Is(err, rpctypes.ErrTimeout) {
+			break
+		}
+	}
 	if isRequestIDRefusal(err) {
 		return nil
 	}

@@ -187,6 +187,22 @@ func TestLargeResponseArrivesByDeadlineDespitePausedMember(t *testing.T) {
 	})
 }
 
+func TestLargeResponseArrivesByDeadlineDespitePausedMemberAfterSlowReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := &sharedLink{probeInterval: 5 * time.Second, firstMemberDelay: time.Hour}
+		link.firstMember.Store(new(linkedMember)) // No member pauses yet.
+		_, etcd := connectOverLink(t, link, time.Second)
+		for range 16 {
+			testassert.RequireOK(etcd.Get(t.Context(), "key"))(t)
+		}
+		link.firstMember.Store(nil)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := etcd.Get(ctx, "key")
+		assert.NoError(knownbug.ExpectFailure(t, "50.5"), err)
+	})
+}
+
 // These calls leave no time on the link for a second copy.
 func TestLargeResponsesAreRequestedOnceWithoutFault(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -332,3 +332,21 @@ func TestLockDoesNotWaitForCleanupOfAnotherClient(t *testing.T) {
 	require.Error(t, owner.TryLock(endedCtx))
 	require.NoError(t, newMutexWithLease(t, c.NewClient(), 7).Lock(ctx))
 }
+
+func TestLockAfterAFailedOneOutlastsATimeoutOfItsRevocation(t *testing.T) {
+	runWithEachKV(t, func(ctx context.Context, t *testing.T, etcd *clientv3.Client, faults *callFaults) {
+		m := client.NewMutex(newSession(t, etcd), "name")
+		lockCtx, cancel := context.WithCancel(ctx)
+		faults.cancelCall = func() {
+			faults.isBlocking.Store(true)
+			cancel()
+		}
+		faults.losesCreation.Store(true)
+		faults.remainingCallCount.Store(2)
+		require.Error(t, m.Lock(lockCtx))
+		faults.delaysDeletion.Store(true)
+		faults.isBlocking.Store(false)
+		require.NoError(t, m.Lock(ctx))
+		require.NoError(t, m.Unlock(ctx))
+	})
+}
