@@ -26,6 +26,9 @@ const (
 	lockAttemptLifetime = 25 * time.Minute
 )
 
+// errAttemptResent is a member's refusal of the second call with one attempt ID.
+var errAttemptResent = status.Errorf(codes.Internal, "tailrace: another call has the last ID of %s; send the next attempt under a new one", LockAttemptsKey)
+
 type lockAttempt struct {
 	id        string
 	startTime time.Time
@@ -45,7 +48,7 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 		if err != nil {
 			return fmt.Errorf("generate attempt ID: %w", err)
 		}
-		attempt := lockAttempt{cmp.Or(nextID, id.String()), time.Now()}
+		attempt, isInherited := lockAttempt{cmp.Or(nextID, id.String()), time.Now()}, nextID != ""
 		if !isSingleAttempt {
 			nextID = ""
 		}
@@ -59,6 +62,10 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 			}
 			return send(ctx, &header, &trailer)
 		})
+		// The other call may still return the key to the proxy's caller, so only that caller may abandon its put.
+		if isInherited && errors.Is(err, errAttemptResent) {
+			return err
+		}
 		outcome := classifyWriteOutcome(err)
 		if outcome == finalOutcome || outcome == unknownOutcome && hasEnded(ctx) {
 			return err

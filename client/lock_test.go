@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/client"
+	"github.com/nilvane/tailrace/internal/api/lock"
 )
 
 // The proxy passes on the list of a caller that uses this package too. Members read one value, whose last ID is that of the put.
@@ -26,6 +27,21 @@ func TestLockContinuesInheritedAttemptList(t *testing.T) {
 		ids := strings.Split(values[0], ",")
 		require.Len(t, ids, 3)
 		require.Equal(t, []string{"first", "second"}, ids[:2])
+	})
+}
+
+func TestOnlyTheAuthorOfAResentAttemptMakesTheNextOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _, calls := startProbedCluster(t, true)
+		result := startLock(metadata.AppendToOutgoingContext(t.Context(), client.LockAttemptsKey, "inherited"), conn)
+		(<-calls).result <- lock.ErrAttemptResent
+		synctest.Wait()
+		require.Len(t, result, 1)
+		require.ErrorIs(t, <-result, lock.ErrAttemptResent)
+
+		startLock(t.Context(), conn)
+		(<-calls).result <- lock.ErrAttemptResent
+		require.Len(t, strings.Split((<-calls).metadata[client.LockAttemptsKey][0], ","), 2)
 	})
 }
 

@@ -20,3 +20,14 @@ Only the call whose claim applied uses or withdraws the put. The other gets `Int
 **Cost.** One more command and request record for each attempt of the Go client or the proxy. It is proposed together with the put. A member of 0.4 claims nothing, so the fix holds once all are upgraded.
 
 **Test.** `TestResentAttemptIsRefusedAndLeavesTheKeyOfTheFirstCall`, `TestCallThatTimesOutLeavesTheKeyOfItsResentAttempt` and `TestCallWhoseClaimTimesOutLeavesNoKey` in `internal/api`. The checker's three faults passed once each.
+
+## Through the proxy (54.1, 54.2)
+
+An independent model's check of the fix found that the proxy handled the refusal as its own failure.
+
+| ID | How it showed |
+|---|---|
+| 54.1 (P2), a regression | It reported a timeout, so the interceptor resent the same attempt 36 times, and the Lock failed after 20 s. |
+| 54.2 (P1), the rest of 50.1 | It made the next attempt itself, which revoked the put of the other call. Once it was canceled, the holder's key was deleted: 47 times in 50 s behind a mesh that hedges. |
+
+The proxy now passes on the refusal of an ID that its caller chose. `TestOnlyTheAuthorOfAResentAttemptMakesTheNextOne` in `client` shows it.
