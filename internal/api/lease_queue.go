@@ -73,7 +73,7 @@ type renewal struct {
 	checkedBarrier *repeatBarrier
 	// successor answers all the requests that this renewal cannot. Only that call uses it.
 	successor *renewal
-	// extendedAt is when checkRepeat has last restarted the TTL, or zero.
+	// extendedAt is the time from which checkRepeat has last restarted the TTL, or zero.
 	extendedAt time.Time
 	// hasRepeats is set from a request after the proposal until endRepeats. The timers count those as one more open renewal.
 	hasRepeats bool
@@ -143,7 +143,8 @@ func (h *streamHeap) Pop() any {
 type renewalQueue struct {
 	server *Server
 
-	mutex         sync.Mutex
+	mutex sync.Mutex
+	// proposedCount includes the commands of repeatBarriers.
 	proposedCount int
 	// waiting holds the streams with ready renewals, and busyStreams those with any.
 	waiting     streamHeap
@@ -151,8 +152,11 @@ type renewalQueue struct {
 	// leaderStreams holds the open streams with "hasleader".
 	leaderStreams map[*renewalStream]struct{}
 	hedges        renewalHedges
-	// latency is that of the last renewal that got a result.
-	latency time.Duration
+	// latency is that of the last renewal that got a result, at finishedAt.
+	latency    time.Duration
+	finishedAt time.Time
+	// proposedAt is the time of the last renewal or empty command.
+	proposedAt time.Time
 	// hasNewResult and maxGroupSize belong to observeGroupSize.
 	hasNewResult bool
 	maxGroupSize int
@@ -306,7 +310,7 @@ func (q *renewalQueue) proposeStream(s *renewalStream, now time.Time) (hadRoom b
 			s.fail(err)
 			break
 		}
-		r.proposedAt, r.index = now, index
+		r.proposedAt, r.index, q.proposedAt = now, index, now
 		q.proposedCount++
 		s.proposedCount++
 		q.hedges.addProposed(r)
@@ -330,8 +334,11 @@ func (q *renewalQueue) refillWindow(writeStall time.Duration) {
 func (q *renewalQueue) hasBacklog() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.proposedCount >= renewalWindow && max(q.latency, q.writeStall) >= repeatInterval
+	return q.proposedCount >= renewalWindow && q.isLogSlow()
 }
+
+// isLogSlow requires the mutex.
+func (q *renewalQueue) isLogSlow() bool { return max(q.latency, q.writeStall) >= repeatInterval }
 
 // resume implements continuation.
 func (r *renewal) resume(results []state.Result, err error) {
@@ -373,7 +380,8 @@ func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResp
 	if isConfirmed {
 		q.server.backend.Leases().ConfirmRenewal(r.id, s.origin)
 	}
-	r.response, r.grantedTTL, r.err, q.latency = response, response.GetTTL(), err, time.Since(r.proposedAt)
+	r.response, r.grantedTTL, r.err, q.finishedAt = response, response.GetTTL(), err, time.Now()
+	q.latency = q.finishedAt.Sub(r.proposedAt)
 	r.isDone.Store(true)
 	if q.hasNewResult = true; r.isFirst {
 		q.grants.observeFirstRenewal(r.id, time.Since(r.requestedAt), q.latency)

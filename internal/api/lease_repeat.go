@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/base/wakeup"
+	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/auth"
 )
 
-// errNoBacklog gives a repeat its own command. With slow GETs, barriers delay the commits, so they must save a load that matters.
+// errNoBacklog gives a repeat the next renewal of its lease, which on a fast log delays no other response.
 var errNoBacklog = errors.New("the renewals have no backlog")
 
-// repeatBarrier lets a renewal answer the repeats that arrived after its proposal, in a backlog. clientv3 repeats every 500 ms, so
+// repeatBarrier lets a renewal answer the repeats that arrived after its proposal, on a slow log. clientv3 repeats every 500 ms, so
 // commands for them would multiply the load of every member just when commits are slow (journal/renewal-bursts.md).
 // The barrier shows whether a write that was acknowledged before those repeats has ended the lease or the permission.
 type repeatBarrier struct {
@@ -22,6 +23,8 @@ type repeatBarrier struct {
 	// hedgedCount is that of the stream before the repeats.
 	hedgedCount int64
 	startedAt   time.Time
+	// isCommand means that an empty command serves as the barrier.
+	isCommand bool
 	// overdueAt is zero until a response waits for the barrier. Only the call uses it.
 	overdueAt time.Time
 	// err is set before isDone.
@@ -31,9 +34,7 @@ type repeatBarrier struct {
 
 func (s *renewalStream) startRepeatBarrier(identity auth.Identity, hedgedCount int64) *repeatBarrier {
 	barrier := &repeatBarrier{stream: s, identity: identity, hedgedCount: hedgedCount, startedAt: time.Now()}
-	if !s.queue.hasBacklog() && !s.queue.assumesBacklog.Load() {
-		barrier.resume(nil, errNoBacklog)
-	} else if pending, err := s.queue.server.backend.StartBarrier(); err != nil {
+	if pending, err := barrier.start(); err != nil {
 		barrier.resume(nil, err)
 	} else {
 		asyncCall{server: s.queue.server}.resumeAfter(pending, barrier)
@@ -41,8 +42,32 @@ func (s *renewalStream) startRepeatBarrier(identity auth.Identity, hedgedCount i
 	return barrier
 }
 
+// start uses a command outside a backlog. That precedes the renewals of later requests, so unlike
+// a read barrier or the lease's next renewal, it never delays their responses, which are in order.
+func (b *repeatBarrier) start() (replica.Pending, error) {
+	q := b.stream.queue
+	if q.hasBacklog() || q.assumesBacklog.Load() {
+		return q.server.backend.StartBarrier()
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isLogSlow() {
+		return nil, errNoBacklog
+	}
+	pending, err := q.proposeEmptyCommand()
+	if b.isCommand = err == nil; b.isCommand {
+		q.proposedCount++
+	}
+	return pending, err
+}
+
 // resume implements continuation.
 func (b *repeatBarrier) resume(_ []state.Result, err error) {
+	if q := b.stream.queue; b.isCommand {
+		q.mutex.Lock()
+		q.proposedCount--
+		q.mutex.Unlock()
+	}
 	b.err = err
 	b.isDone.Store(true)
 	wakeup.Notify(b.stream.hasResults)
@@ -73,10 +98,12 @@ func (c *keepAliveCall) checkRepeat(request *keepAliveRequest) (needsCommand boo
 		return true
 	case !barrier.isDone.Load():
 		// A barrier has no hedge, so on a lagging member, or with slow GETs, it would delay the responses behind it.
-		return c.stream.hedgedCount.Load() != barrier.hedgedCount || barrier.isOverdue(now)
+		return c.stream.hedgedCount.Load() != barrier.hedgedCount || !barrier.isCommand && barrier.isOverdue(now)
 	case barrier == r.checkedBarrier:
 	case barrier.err != nil, !c.state.CanRenewLease(barrier.identity, r.id), !c.backend.Leases().ExtendRenewal(r.id, r.grantedTTL, time.Since(r.proposedAt)):
 		return true
+	case barrier.isCommand:
+		r.extendedAt = barrier.startedAt // Another member may have renewed the lease since, and count from then.
 	default:
 		r.extendedAt = now
 	}

@@ -23,6 +23,8 @@ const (
 	maxCongestedStall = 4 * time.Second
 	// stallLatencyFactor tells a stall from a slow store.
 	stallLatencyFactor = 3
+	// bypassLatencyFactor does so while entries commit. It is lower, so that commits of up to 0.5 s delay no failover.
+	bypassLatencyFactor = 2
 	// maxIsolatedSilence ends the time in which that silence is recent. Streams with "hasleader" have ended before.
 	maxIsolatedSilence = 3 * time.Second
 	// maxUrgentDelay is the allowedDelay of a lease whose client has only a few attempts left.
@@ -55,20 +57,23 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context) {
 		q.refillWindow(q.server.backend.Leases().GetLogStatus().WriteStall)
 		q.grants.adjustSize(q.hasBacklog(), q.server.admission.AreProcessorsSaturated())
 		if q.server.peers != nil {
+			q.probeSlowLog()
 			q.sendHedges()
 			q.detectUnansweredHedges()
 			q.endPartitionedStreams()
 			q.endLaggingStreams()
 		}
-		if leases := q.server.backend.Leases(); leases.IsBypassed() && !isStallShared(leases.GetLogStatus()) {
+		if leases := q.server.backend.Leases(); leases.IsBypassed() && !q.isStallShared(leases.GetLogStatus()) {
 			q.endStalledStreams(q.busyStreams, errBypassed)
 		}
 	})
 }
 
 // isStallShared reports whether another member would answer no sooner. A client that moves there loses its renewals in flight.
-func isStallShared(logStatus lease.LogStatus) bool {
-	return logStatus.IsGroupCongested && logStatus.WriteStall < maxCongestedStall
+func (q *renewalQueue) isStallShared(logStatus lease.LogStatus) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return logStatus.IsGroupCongested && logStatus.WriteStall < maxCongestedStall || logStatus.WriteStall < bypassLatencyFactor*q.latency
 }
 
 func (q *renewalQueue) endStalledStreams(streams map[*renewalStream]struct{}, err error) {

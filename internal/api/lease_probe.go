@@ -1,0 +1,34 @@
+package api
+
+import (
+	"time"
+
+	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/state/command"
+)
+
+const (
+	// minProbedLatency is just below half of the 3 s after which the log's tail check expires.
+	minProbedLatency = 1400 * time.Millisecond
+	// logProbeInterval, a monitorInterval and a commit of 2.5 s fit into those 3 s.
+	logProbeInterval = 400 * time.Millisecond
+	// logProbePeriod covers the time between the renewals of a lease that is too short to outlast a scan of the log.
+	logProbePeriod = 10 * time.Second
+)
+
+// probeSlowLog keeps a slow log from being idle between renewals. The first write after a pause fills the position that the
+// polls in flight were to find vacant. If it is slow too, the tail check expires, and no renewal commits until a scan has ended.
+func (q *renewalQueue) probeSlowLog() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.latency >= minProbedLatency && time.Since(q.finishedAt) < logProbePeriod && time.Since(q.proposedAt) >= logProbeInterval {
+		_, _ = q.proposeEmptyCommand() // The next probe repeats a failed one.
+	}
+}
+
+// proposeEmptyCommand proposes an expiry of no lease, which has the priority of a renewal. The caller holds the mutex.
+func (q *renewalQueue) proposeEmptyCommand() (replica.Pending, error) {
+	q.proposedAt = time.Now()
+	pending, _, err := q.server.backend.StartProposal(command.Command{LeaseExpire: &command.LeaseExpire{}})
+	return pending, err
+}
