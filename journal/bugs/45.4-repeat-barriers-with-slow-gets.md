@@ -4,7 +4,7 @@ Status: fixed outside a backlog, by undoing that part of the work on [3.21](3.21
 
 **Symptom.** The store's GETs take 2 s for 24 s, and its PUTs stay fast. The keep-alive channels of 300 leases of 10 s closed in 12 of 12 runs, against about 1 of 11 before.
 
-**Cause.** Not traced. A build without those barriers closes far fewer, so they delay the following commits, or their commands had kept the tail check from expiring.
+**Cause.** The commands of the repeats had kept the tail check from expiring. That was [traced later](45.3-repeat-shortens-deadline.md#what-the-member-added), and empty commands now do so.
 
 | Attempt | Runs in which over 100 channels closed, with TTLs of 7-15 s |
 |---|---|

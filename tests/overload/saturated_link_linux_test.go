@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/testassert"
 	"github.com/nilvane/tailrace/internal/testing/testcluster"
 	"github.com/nilvane/tailrace/internal/testing/testtool"
@@ -43,29 +44,62 @@ func runInCappedNamespace(t *testing.T, run func()) {
 	require.Contains(t, string(output), "--- PASS: "+t.Name())
 }
 
+// startEventBacklog starts watchers that each read 4 MB of old events through the capped link.
+func startEventBacklog(t *testing.T, cluster *testcluster.Cluster) (watchers []*clientv3.Client, stopWatchers func()) {
+	const watcherCount = 16
+	writer := cluster.Members[0].NewClient()
+	for range 40 {
+		testassert.RequireOK(writer.Put(t.Context(), "key", strings.Repeat("v", 100_000)))(t)
+	}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(cappedClientHost)}}
+	dialCapped := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	})
+	for range watcherCount {
+		watchers = append(watchers, testcluster.NewClient(t, clientv3.Config{Endpoints: cluster.Endpoints(), DialOptions: []grpc.DialOption{dialCapped}}))
+	}
+	return watchers, startLoops(t, watcherCount, func(ctx context.Context, index int) {
+		for range watchers[index].Watch(ctx, "key", clientv3.WithRev(1)) {
+		}
+	})
+}
+
+// The backlog lasts four minutes, and each renewal's response waits behind events of its connection.
+func TestKeepAliveChannelsStayOpenWhileEventsSaturateTheClientLink(t *testing.T) {
+	t.Parallel()
+	runInCappedNamespace(t, func() {
+		const ttlSeconds = 5
+		cluster := testcluster.Start(t, testcluster.Options{MemberCount: 1})
+		watchers, stopWatchers := startEventBacklog(t, cluster)
+		defer stopWatchers()
+		granter, closedIDs := cluster.Members[0].NewClient(), make(chan clientv3.LeaseID, len(watchers))
+		for _, watcher := range watchers {
+			id := testassert.RequireOK(granter.Grant(t.Context(), ttlSeconds))(t).ID
+			responses := testassert.RequireOK(watcher.KeepAlive(t.Context(), id))(t)
+			go func() {
+				for range responses {
+				}
+				closedIDs <- id
+			}()
+		}
+		reporter := knownbug.ExpectFailure(t, "36.1")
+		select {
+		case id := <-closedIDs:
+			reporter.Errorf("the keep-alive channel of lease %x closed", id)
+		case <-time.After(time.Minute):
+		}
+	})
+}
+
 // The holder sends no renewal, which to the member is the same as renewals that the link drops.
 func TestLeaseOutlastsItsTTLWhileEventsSaturateTheClientLink(t *testing.T) {
 	t.Parallel()
 	runInCappedNamespace(t, func() {
-		const ttlSeconds, watcherCount = 2, 16
+		const ttlSeconds = 2
 		cluster := testcluster.Start(t, testcluster.Options{MemberCount: 1})
 		member := cluster.Members[0]
 		holder := member.NewClient()
-		for range 40 {
-			testassert.RequireOK(holder.Put(t.Context(), "key", strings.Repeat("v", 100_000)))(t)
-		}
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(cappedClientHost)}}
-		dialCapped := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", address)
-		})
-		var watchers []*clientv3.Client
-		for range watcherCount {
-			watchers = append(watchers, testcluster.NewClient(t, clientv3.Config{Endpoints: cluster.Endpoints(), DialOptions: []grpc.DialOption{dialCapped}}))
-		}
-		stopWatchers := startLoops(t, watcherCount, func(ctx context.Context, index int) {
-			for range watchers[index].Watch(ctx, "key", clientv3.WithRev(1)) {
-			}
-		})
+		watchers, stopWatchers := startEventBacklog(t, cluster)
 		testassert.WaitUntil(t, "the other members would delay their expiries", func() bool { return readMemberStatus(t, cluster, member).State == "lagging" })
 
 		grantLease := func() (exists func() bool) {
