@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/base/renewalpath"
 	"github.com/nilvane/tailrace/internal/base/wakeup"
 	"github.com/nilvane/tailrace/internal/replica/lease"
@@ -23,6 +24,13 @@ const (
 	// maxPendingRequests is far higher, because clientv3 repeats each unanswered request every 500 ms.
 	// Repeats share a renewal only once they are read, and each later one in the stream's buffer needs another.
 	maxPendingRequests = 8 * maxPendingRenewals
+	// On a slow log, each extension raises both by 1/extensionDivisor, for extensionBytes of the connection's budget.
+	// Without them, a stream could renew only maxPendingRenewals leases in each commit.
+	extensionDivisor  = 4
+	maxExtensionCount = 7 * extensionDivisor
+	extensionBytes    = (maxPendingRenewals*pendingRenewalBytes + maxPendingRequests*pendingRequestBytes) / extensionDivisor
+	// These estimates include the command, the response, and the spare capacity of maps and slices.
+	pendingRenewalBytes, pendingRequestBytes = 768, 48
 )
 
 // receivedRequestCount is the number of requests that pass to the handler with one goroutine switch.
@@ -58,6 +66,9 @@ type keepAliveCall struct {
 	pending []keepAliveRequest
 	// renewalCount is the number of distinct renewals in pending.
 	renewalCount int
+	// account pays for extensionCount extensions of the limits.
+	account        *budget.Account
+	extensionCount int
 	// denial ends the stream once all other pending requests are answered. Their
 	// client would otherwise abandon them, because it repeats the denied one on each stream.
 	denial error
@@ -77,14 +88,14 @@ func (s *leaseService) LeaseKeepAlive(transport pb.Lease_LeaseKeepAliveServer) e
 		}
 		return request.ID, err
 	})
-	call := keepAliveCall{leaseService: s, stream: s.renewals.openStream(cancel)}
+	call := keepAliveCall{leaseService: s, stream: s.renewals.openStream(cancel), account: &budget.GetClient(ctx).Streams}
 	call.stream.configure(span, newClientDiverter(ctx), requiresLeader(ctx))
 	defer call.close()
 	span.Release(1)
 
 	for ids != nil && call.denial == nil || len(call.pending) > 0 {
 		admitted := ids
-		if !call.acceptsRequests() {
+		if call.adjustLimits(); !call.acceptsRequests() {
 			admitted = nil
 		}
 		select {
@@ -112,10 +123,26 @@ func (c *keepAliveCall) close() {
 		c.endRepeats(request.renewal, false)
 	}
 	c.stream.close()
+	c.account.Release(int64(c.extensionCount) * extensionBytes)
 }
 
 func (c *keepAliveCall) acceptsRequests() bool {
-	return c.renewalCount < maxPendingRenewals && len(c.pending) < maxPendingRequests && c.denial == nil
+	return c.isWithinLimits(c.extensionCount) && c.denial == nil
+}
+
+func (c *keepAliveCall) isWithinLimits(extensionCount int) bool {
+	factor := extensionDivisor + extensionCount
+	return c.renewalCount < maxPendingRenewals/extensionDivisor*factor && len(c.pending) < maxPendingRequests/extensionDivisor*factor
+}
+
+// adjustLimits releases the extensions that are unused, and adds one if the stream needs it.
+func (c *keepAliveCall) adjustLimits() {
+	for ; c.extensionCount > 0 && c.isWithinLimits(c.extensionCount-1); c.extensionCount-- {
+		c.account.Release(extensionBytes)
+	}
+	if !c.isWithinLimits(c.extensionCount) && c.extensionCount < maxExtensionCount && c.renewals.isWaitingForStore() && c.account.TryCharge(extensionBytes) {
+		c.extensionCount++
+	}
 }
 
 // addRequests adds the request for id, and those that already wait in ids.

@@ -284,7 +284,7 @@ func (q *renewalQueue) isApplyLagging() bool {
 }
 
 // proposeReady fills the window. It takes whole streams, because each answers in order.
-// A stream does not wait for its own renewals, which maxPendingRenewals limits.
+// A stream does not wait for its own renewals, which its call limits.
 func (q *renewalQueue) proposeReady() {
 	for len(q.waiting) > 0 {
 		s, now := q.waiting[0], time.Now()
@@ -335,6 +335,13 @@ func (q *renewalQueue) hasBacklog() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.proposedCount >= renewalWindow && q.isLogSlow()
+}
+
+// isWaitingForStore reports a slow log that apply keeps up with, so that more renewals in flight raise their rate.
+func (q *renewalQueue) isWaitingForStore() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.isLogSlow() && time.Since(q.laggedAt) >= backlogLagPeriod
 }
 
 // isLogSlow requires the mutex.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"github.com/nilvane/tailrace/internal/base/budget"
 	"github.com/nilvane/tailrace/internal/replica"
 	"github.com/nilvane/tailrace/internal/replica/lease"
 	"github.com/nilvane/tailrace/internal/state"
@@ -57,7 +59,7 @@ func newSlowLogFixture(t *testing.T, commitTime time.Duration) *slowLogFixture {
 }
 
 func (f *slowLogFixture) LeaseKeepAlive(ctx context.Context, _ ...grpc.CallOption) (pb.Lease_LeaseKeepAliveClient, error) {
-	pipe := keepAlivePipe{ctx, make(chan int64, maxPendingRenewals), make(chan *pb.LeaseKeepAliveResponse, maxPendingRenewals)}
+	pipe := keepAlivePipe{ctx, make(chan int64, maxPendingRequests), make(chan *pb.LeaseKeepAliveResponse, maxPendingRequests)}
 	go func() { _ = newLeaseService(f.server).LeaseKeepAlive(keepAliveServerPipe{pipe: pipe}) }() // It ends with ctx.
 	return keepAliveClientPipe{pipe: pipe}, nil
 }
@@ -197,4 +199,37 @@ func TestStallOfAUsualCommitIsNoReasonToMove(t *testing.T) {
 	queue.latency = time.Second
 	require.True(t, queue.isStallShared(lease.LogStatus{WriteStall: 1500 * time.Millisecond}))
 	require.False(t, queue.isStallShared(lease.LogStatus{WriteStall: 2 * time.Second}))
+}
+
+func TestStreamHasAsManyRenewalsInASlowLogAsItsBudgetAllows(t *testing.T) {
+	const requestCount, extensionRenewalCount = 2 * maxPendingRenewals, maxPendingRenewals / extensionDivisor
+	for name, test := range map[string]struct {
+		commitTime    time.Duration
+		streamBytes   int64
+		expectedCount int64
+	}{
+		"a slow log":     {repeatInterval, 1 << 30, requestCount},
+		"a small budget": {repeatInterval, 2 * extensionBytes, maxPendingRenewals + extensionRenewalCount},
+		"a fast log":     {repeatInterval - 1, 1 << 30, maxPendingRenewals},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, limits := newSlowLogFixture(t, test.commitTime), budget.Unlimited
+				limits.StreamBytes = test.streamBytes
+				clients := budget.NewClients(limits)
+				stream := testassert.RequireOK(f.LeaseKeepAlive(budget.WithClient(t.Context(), clients.Admit(netip.Addr{}, func() {}))))(t)
+				for id := range int64(requestCount) {
+					require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+				}
+				synctest.Wait()
+				require.Equal(t, test.expectedCount, f.backend.proposalCount.Load())
+				require.Equal(t, test.expectedCount > maxPendingRenewals, clients.GetStatistics().StreamBytes > 0)
+				for range requestCount {
+					testassert.RequireOK(stream.Recv())(t)
+				}
+				synctest.Wait()
+				require.Zero(t, clients.GetStatistics().StreamBytes)
+			})
+		})
+	}
 }
