@@ -16,3 +16,4 @@ Status: the delay of the expiry is bounded, as documented. Renewals still wait o
 with a buffer of 20 ms in the link, and 12.7 s against 13.9 s with 400 ms (one run each). So it does not wait behind unsent bytes in the socket. Retransmission timeouts are the next suspect, and were not measured.
 
 **Tests.** `TestLeaseOutlastsItsTTLWhileEventsSaturateTheClientLink` in `tests/overload`, and `TestLastingLagDelaysExpiryByOneMinute`.
+`TestKeepAliveChannelsStayOpenWhileEventsSaturateTheClientLink` in `tests/overload` is expected to fail.

@@ -89,7 +89,7 @@ empty command about twice a second. A lease of 5 s or more that `clientv3` renew
 - Repeats of an unanswered request share one command, so the work after an outage follows the number of leases.
 - A member has about 2,000 renewals in the log at once, so that a burst does not delay other writes. Streams whose
   leases end soonest go first, and the limit grows when they wait. Renewals are never refused for overload.
-- A stream may have 4,096 unanswered renewals, and 32,768 requests with their repeats. Flow control holds back the rest.
+- A stream may have 4,096 unanswered renewals, and 32,768 requests with their repeats, and on a slow store up to eight times as many, from its connection's budget. Flow control holds back the rest.
 - A denied renewal ends its stream with that error, after the responses to all other requests that the member has read.
 - A member that lags behind the log also sends a waiting renewal to a peer that keeps up, and answers with the first result.
   It does so after a sixteenth of the lease's remaining time, from 0.15 s to 2 s. That needs a peer link.
