@@ -13,3 +13,5 @@ Reading ahead under a budget of about 16 MB for the member was worked out, and n
 which is up to 440,000 requests in the 7 s of one pass, so a somewhat larger stream would stay unread. The deeper queue would also let a short lease use up its three attempts before its turn, which ends the stream.
 
 **Test.** `TestDelayedStreamSparesAnAbandonedLeaseThatHadNoStream` in `internal/base/renewalpath` is expected to fail.
+
+**With larger limits.** The extensions of [50.2](50.2-stream-limit-on-slow-store.md) let a stream read more of such a backlog, but the case still failed: the lease lasted over 61 s (one run).
