@@ -12,15 +12,18 @@ Each was traced, and is in `TestSeedsOfFalseViolations`. The seeds of date jumps
 | 8000001364 | A renewed lease has expired | The grant was refused for the date of its request ID, and the client took that for a success | The client repeats it |
 | 7206468 | An expiry within the reconnect period | The timers ran from 2.1 s, while a pending raise kept the member from serving until 4.5 s. A real member stops them until it serves. | The simulated process calls `SetAcceptsRenewals` too. The checker is unchanged. |
 | 20000500869 | The mirror does not return | A late copy of another cluster's stray entry landed in an emptied bucket. Members refuse that bucket, and ask the operator to empty it. | The simulation removes exactly that object |
+| 20007402609 | A PUT to another cluster's bucket | A paused process that its member had replaced resumed 0.3 s after the reuse. The checker took it for one that had started since. | It has the 10 s of every process that ran before the reuse |
+| 20007402016 | A lease never expires | The survivor was emptied 3 ms before its register was stored, so the cluster had stopped | That waives this check, as it does the others of progress |
+| 8007200732 (before these changes shifted its draws; not in the test) | A renewed lease has expired | The client's only member refused writes, restarted and refused them again, for 22 s in all. That exceeds the failover period, a stated limit. | Permitted only after a restart of that member, and a TTL and a failover period without a response |
 
-**Seed 8000001620 still fails.** The store refuses writes for 12 s. A member without peer links then counts as isolated, although the store answers GETs, and gives its own leases the reconnect period. The expiry is late, never early. It was 1 of 200 lease scenarios with date jumps.
+**Seeds 8000001620 and 8007200678 still fail.** The store refuses writes for 12 s and 9 s. A member without peer links then counts as isolated, although the store answers GETs, and gives its own leases the reconnect period. The expiry is late, never early. The first was 1 of 200 lease scenarios with date jumps.
 
 ## Restored checks
 
 | Check | Now |
 |---|---|
 | GETs of a log store | The same budget as the main bucket, instead of twice that. None of 650 mirrored seeds exceeded it; 500 of them had the lowest PUT budget. |
-| Probes of a log store | They were not counted. In the budget of the entries, 1 of those seeds exceeded it by one request, because members do not pace them with it. They have their own limit for each replica. |
+| Probes of a log store | They were not counted. In the budget of the entries, 1 of those seeds exceeded it by one request, because members do not pace them with it. They have their own limit for each replica. Its first value omitted the probes of a late write, and failed seed 20007401558. |
 | `ErrFarBehind` | It requires that the replica was at least 1,024 positions behind |
 | `TestEventsAreBoundedAndChangeNoResult` | A gap in each seed, at a second limit |
 | `TestThrottlingSeldomExpiresTailCheck` | The first limit on its first seed, and one on every seed, beside the mean |

@@ -19,8 +19,9 @@ const (
 	faultBudgetFactor = 1.5
 	// getBudgetFactor is the GET budget relative to the PUT budget.
 	getBudgetFactor = 4
-	// probeRequestRate is the PUTs and GETs a second with which one replica tests a log store.
-	probeRequestRate = 10
+	// probeRequestRate is the PUTs and GETs a second with which one replica tests a log store:
+	// one of each in every 200 ms, and a PUT in every 100 ms while a write is late.
+	probeRequestRate = 20
 )
 
 // budgetChecker bounds the requests for log objects in every budgetWindow.

@@ -27,13 +27,16 @@ func TestMemorySnapshotPrecedesBackwardDateStep(t *testing.T) {
 // The simulation itself was wrong in these seeds.
 func TestSeedsOfFalseViolations(t *testing.T) {
 	for name, seed := range map[string]uint64{
-		"a raise delays a member that has caught up":        7_206_468,
-		"the renewer restarts between short stalls":         8_000_000_102,
-		"the renewer restarts between refused writes":       8_000_000_142,
-		"a restarted member has not seen a renewal":         8_000_000_335,
-		"a member has yet to find the end of the log":       8_000_000_646,
-		"a grant is refused for its date":                   8_000_001_364,
-		"a late copy of a stray lands in an emptied bucket": 20_000_500_869,
+		"a raise delays a member that has caught up":             7_206_468,
+		"the renewer restarts between short stalls":              8_000_000_102,
+		"the renewer restarts between refused writes":            8_000_000_142,
+		"a restarted member has not seen a renewal":              8_000_000_335,
+		"a member has yet to find the end of the log":            8_000_000_646,
+		"a grant is refused for its date":                        8_000_001_364,
+		"a late copy of a stray lands in an emptied bucket":      20_000_500_869,
+		"a late write adds probes":                               20_007_401_558,
+		"a lease outlasts the failure of both log stores":        20_007_402_016,
+		"a replaced process resumes after the reuse of a bucket": 20_007_402_609,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

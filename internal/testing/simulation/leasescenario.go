@@ -178,16 +178,20 @@ func (c *client) holdLease(ctx context.Context) error {
 	ttl := chooseOne[time.Duration](w.Random, 2, 3, 5, 10) * time.Second
 	id, target := c.grantLease(ctx, ttl), chooseOne(w.Random, w.members...)
 	isMoving := w.scenario.LeaseFault != leaseFaultOneMember && w.DrawChance(0.5)
-	for ctx.Err() == nil {
+	for confirmedAt := w.Now(); ctx.Err() == nil; {
 		if w.oracle.reference.leases[id] == 0 {
-			w.failf(propertyLeaseSafety, "lease %d with TTL %v expired at %v while it was being renewed", id, ttl, w.checker.leases.endTimes[id])
+			// A restart between two faults of the client's only member can make them outlast the failover period.
+			endTime := w.checker.leases.endTimes[id]
+			if w.scenario.LeaseFault != leaseFaultOneMember || target.startCount == 1 || endTime-confirmedAt < ttl+w.scenario.LeasePeriods.Failover {
+				w.failf(propertyLeaseSafety, "lease %d with TTL %v expired at %v while it was being renewed", id, ttl, endTime)
+			}
 			break
 		}
 		renewal, nextAt := command.Command{LeaseRenew: &pb.LeaseKeepAliveRequest{ID: id}}, w.Now()+keepAliveRetryInterval
 		c.nameOperation(&renewal)
 		callCtx, cancel := w.WithTimeout(ctx, keepAliveRetryInterval)
 		if target.process.call(callCtx, c.newWrite(renewal)) {
-			nextAt = w.Now() + ttl/3 + w.DrawDuration(0, keepAliveRetryInterval)
+			confirmedAt, nextAt = w.Now(), w.Now()+ttl/3+w.DrawDuration(0, keepAliveRetryInterval)
 			if isMoving {
 				target = chooseOne(w.Random, w.members...)
 			}

@@ -90,8 +90,8 @@ func injectLogStoreReuse(w *simulatedCluster, _ *member, wait func()) {
 	w.recorder.addCount("mirror: bucket of another cluster", 1)
 	b.Set(cluster.IdentityKey, cluster.LogMarker{ClusterID: w.identity.ClusterID + 1, StoreURL: "s3://other", BucketID: 1}.Encode())
 	b.isInUse, b.reusedAt = true, map[*process]time.Duration{}
-	for _, m := range w.members {
-		b.reusedAt[m.process] = m.process.Now()
+	for _, p := range w.startedProcesses {
+		b.reusedAt[p] = p.Now()
 	}
 	wait()
 	wait()

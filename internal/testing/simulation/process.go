@@ -82,7 +82,7 @@ type generation struct {
 func startProcess(m *member) *process {
 	w := m.simulatedCluster
 	p := &process{simulatedCluster: w, member: m, name: fmt.Sprintf("%s.%d", m.record.Name, m.startCount), disk: m.disk, exited: w.NewLatch()}
-	p.Process = w.NewProcess(p.name)
+	p.Process, w.startedProcesses = w.NewProcess(p.name), append(w.startedProcesses, p)
 	p.senderIDs, p.logClients = map[uint64]bool{}, map[string]*simstore.Client{}
 	p.logger = slog.New(logHandler{p})
 	p.store = w.bucket.NewClient(p)

@@ -25,13 +25,16 @@ func (w *simulatedCluster) waitWithTimeout(ctx context.Context, timeout time.Dur
 	defer cancel()
 	for !attempt(ctx) {
 		if w.Sleep(ctx, retryDelay) != nil {
-			if w.chains == nil || !w.chains.hasLostSurvivor {
+			if w.mustProgress() {
 				w.failf(violated, "%v without faults passed before %s", timeout, description)
 			}
 			return
 		}
 	}
 }
+
+// mustProgress reports false once both log stores of a chain have failed.
+func (w *simulatedCluster) mustProgress() bool { return w.chains == nil || !w.chains.hasLostSurvivor }
 
 // waitUntilServing requires m to answer a write and a read.
 func (w *simulatedCluster) waitUntilServing(ctx context.Context, violated property, m *member) {
@@ -99,7 +102,9 @@ func (w *simulatedCluster) waitForExpiryOrRenewal(ctx context.Context, id int64)
 			}
 		}
 	}
-	w.failf(propertyProgress, "%v without faults or stalls passed before lease %d expired", timeout, id)
+	if w.mustProgress() {
+		w.failf(propertyProgress, "%v without faults or stalls passed before lease %d expired", timeout, id)
+	}
 	return false
 }
 

@@ -41,10 +41,12 @@ type simulatedCluster struct {
 	members    []*member
 	// processes holds every process that was started, crashed ones included.
 	processes *scheduler.Group
-	recorder  *recorder
-	oracle    *oracle
-	checker   *checker
-	budget    *budgetChecker
+	// startedProcesses also has those that their member has replaced, which may still run.
+	startedProcesses []*process
+	recorder         *recorder
+	oracle           *oracle
+	checker          *checker
+	budget           *budgetChecker
 
 	truncationFaultRate float64
 	lastOperationID     int64
