@@ -18,6 +18,9 @@ Each was traced, and is in `TestSeedsOfFalseViolations`. The seeds of date jumps
 
 **Seeds 8000001620 and 8007200678 still fail.** The store refuses writes for 12 s and 9 s. A member without peer links then counts as isolated, although the store answers GETs, and gives its own leases the reconnect period. The expiry is late, never early. The first was 1 of 200 lease scenarios with date jumps.
 
+**Seed 8007400174 still fails,** as a TTL that is too high. A lease of 12 s is granted 0.7 s before the store refuses all writes for 15 s, and a member restarts meanwhile. That member lists no other yet, falls back on the lease clock, and reports 4 s.
+The checker counts the outage against the lease. By reading, no member's timer does, so the answer is still a lower bound. The simulation also omits `WaitForAge`, in which a real member would list the others again. The checker was not changed.
+
 ## Restored checks
 
 | Check | Now |
