@@ -248,7 +248,7 @@ func isUnsettled(ctx context.Context, err error) bool {
 	if etcdError, isEtcdError := errors.AsType[rpctypes.EtcdError](err); isEtcdError {
 		code = etcdError.Code()
 	}
-	return err != nil && (ctx.Err() != nil || errors.Is(err, rpctypes.ErrTimeout) || errors.Is(err, rpctypes.ErrTooManyRequests) ||
+	return err != nil && (ctx.Err() != nil || errors.Is(err, rpctypes.ErrTimeout) || errors.Is(err, rpctypes.ErrTooManyRequests) || errors.Is(err, errAttemptResent) ||
 		code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Canceled || code == codes.Internal)
 }
 

@@ -27,7 +27,7 @@ const (
 )
 
 // errAttemptResent is a member's refusal of the second call with one attempt ID.
-var errAttemptResent = status.Errorf(codes.Internal, "tailrace: another call has the last ID of %s; send the next attempt under a new one", LockAttemptsKey)
+var errAttemptResent = status.Errorf(codes.AlreadyExists, "tailrace: another call has the last ID of %s; send the next attempt under a new one", LockAttemptsKey)
 
 type lockAttempt struct {
 	id        string
@@ -62,11 +62,11 @@ func (p retryPolicy) invokeCandidacy(ctx context.Context, conn *grpc.ClientConn,
 			}
 			return send(ctx, &header, &trailer)
 		})
-		// The other call may still return the key to the proxy's caller, so only that caller may abandon its put.
-		if isInherited && errors.Is(err, errAttemptResent) {
-			return err
-		}
 		outcome := classifyWriteOutcome(err)
+		// The other call may still return the key to the proxy's caller, so only that caller may abandon its put.
+		if !isInherited && errors.Is(err, errAttemptResent) {
+			outcome = unknownOutcome
+		}
 		if outcome == finalOutcome || outcome == unknownOutcome && hasEnded(ctx) {
 			return err
 		}

@@ -1,14 +1,17 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/nilvane/tailrace/internal/api/lock"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 // runWithBothCallKinds passes the metadata of one attempt, without and with a request ID that its caller may repeat.
@@ -62,4 +65,18 @@ func TestCallWhoseClaimTimesOutLeavesNoKey(t *testing.T) {
 			require.Zero(t, f.countKeys("lock/2"))
 		})
 	}
+}
+
+// A proxy that has left a silent member lists the ID that it has inherited, although a mesh has resent that attempt elsewhere.
+func TestCanceledAttemptOfAProxyLeavesTheKeyOfAResentAttempt(t *testing.T) {
+	f := startWithdrawalFixture(t)
+	f.unlockKey("lock/1")
+	inheritedID := f.newAttemptID()
+	require.NoError(t, <-f.startLock(withAttempts(t.Context(), inheritedID), 2))
+	ctx, cancel := context.WithCancel(metadata.NewIncomingContext(t.Context(), metadata.Pairs(lock.AttemptsKey, inheritedID+","+f.newAttemptID())))
+	cancel()
+	member := f.newMember(f.backend)
+	require.Error(t, member.callLock(ctx, "lock", 2))
+	member.tasks.Wait()
+	assert.EqualValues(knownbug.ExpectFailure(t, "54.3"), 1, f.countKeys("lock/2"))
 }

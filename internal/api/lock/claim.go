@@ -15,8 +15,8 @@ import (
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
-// ErrAttemptResent has a code after which the Go client makes a new attempt, and retry policies usually do not resend this one.
-var ErrAttemptResent = status.Errorf(codes.Internal, "tailrace: another call has the last ID of %s; send the next attempt under a new one", AttemptsKey)
+// ErrAttemptResent has a code that is final for proxies and retry policies. Only the author of the attempt makes another.
+var ErrAttemptResent = status.Errorf(codes.AlreadyExists, "tailrace: another call has the last ID of %s; send the next attempt under a new one", AttemptsKey)
 
 // addListedCandidate is addCandidate for a put whose request ID comes from AttemptsKey.
 //
