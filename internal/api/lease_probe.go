@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/nilvane/tailrace/internal/replica"
+	"github.com/nilvane/tailrace/internal/state"
 	"github.com/nilvane/tailrace/internal/state/command"
 )
 
@@ -23,6 +24,35 @@ func (q *renewalQueue) probeSlowLog() {
 	defer q.mutex.Unlock()
 	if q.latency >= minProbedLatency && time.Since(q.finishedAt) < logProbePeriod && time.Since(q.proposedAt) >= logProbeInterval {
 		_, _ = q.proposeEmptyCommand() // The next probe repeats a failed one.
+	}
+}
+
+// remeasureLatency follows the last of some slow renewals with one empty command. After a single
+// stall, their latency would otherwise excuse the next one, and so delay the failover of the clients.
+func (q *renewalQueue) remeasureLatency() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.latency < repeatInterval || q.isLatencyRemeasured || q.proposedCount > 0 {
+		return
+	}
+	q.isLatencyRemeasured = true
+	if pending, err := q.proposeEmptyCommand(); err == nil {
+		asyncCall{server: q.server}.resumeAfter(pending, &latencyProbe{q, q.proposedAt})
+	}
+}
+
+type latencyProbe struct {
+	queue      *renewalQueue
+	proposedAt time.Time
+}
+
+// resume implements continuation.
+func (p *latencyProbe) resume(_ []state.Result, err error) {
+	q := p.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if err == nil && !q.finishedAt.After(p.proposedAt) {
+		q.latency = min(q.latency, time.Since(p.proposedAt))
 	}
 }
 

@@ -152,9 +152,10 @@ type renewalQueue struct {
 	// leaderStreams holds the open streams with "hasleader".
 	leaderStreams map[*renewalStream]struct{}
 	hedges        renewalHedges
-	// latency is that of the last renewal that got a result, at finishedAt.
-	latency    time.Duration
-	finishedAt time.Time
+	// latency is that of the last renewal that got a result, at finishedAt, unless remeasureLatency has lowered it.
+	latency             time.Duration
+	finishedAt          time.Time
+	isLatencyRemeasured bool
 	// proposedAt is the time of the last renewal or empty command.
 	proposedAt time.Time
 	// hasNewResult and maxGroupSize belong to observeGroupSize.
@@ -388,7 +389,7 @@ func (q *renewalQueue) finishRenewal(r *renewal, response *pb.LeaseKeepAliveResp
 		q.server.backend.Leases().ConfirmRenewal(r.id, s.origin)
 	}
 	r.response, r.grantedTTL, r.err, q.finishedAt = response, response.GetTTL(), err, time.Now()
-	q.latency = q.finishedAt.Sub(r.proposedAt)
+	q.latency, q.isLatencyRemeasured = q.finishedAt.Sub(r.proposedAt), false
 	r.isDone.Store(true)
 	if q.hasNewResult = true; r.isFirst {
 		q.grants.observeFirstRenewal(r.id, time.Since(r.requestedAt), q.latency)

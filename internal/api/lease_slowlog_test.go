@@ -233,3 +233,22 @@ func TestStreamHasAsManyRenewalsInASlowLogAsItsBudgetAllows(t *testing.T) {
 		})
 	}
 }
+
+func TestOneSlowRenewalExcusesALaterStallOnlyIfTheLogStaysSlow(t *testing.T) {
+	const stall = 1500 * time.Millisecond
+	for laterCommitTime, isExcused := range map[time.Duration]bool{50 * time.Millisecond: false, stall: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSlowLogFixture(t, stall)
+			stream := testassert.RequireOK(f.LeaseKeepAlive(t.Context()))(t)
+			require.NoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
+			testassert.RequireOK(stream.Recv())(t)
+			f.backend.commitTime = laterCommitTime
+			for range time.Minute / monitorInterval {
+				f.server.renewals.remeasureLatency()
+				time.Sleep(monitorInterval)
+			}
+			require.Equal(t, isExcused, f.server.renewals.isStallShared(lease.LogStatus{WriteStall: stall}))
+			require.EqualValues(t, 2, f.backend.proposalCount.Load())
+		})
+	}
+}

@@ -57,6 +57,7 @@ func (q *renewalQueue) runStallMonitor(ctx context.Context) {
 		q.refillWindow(q.server.backend.Leases().GetLogStatus().WriteStall)
 		q.grants.adjustSize(q.hasBacklog(), q.server.admission.AreProcessorsSaturated())
 		if q.server.peers != nil {
+			q.remeasureLatency()
 			q.probeSlowLog()
 			q.sendHedges()
 			q.detectUnansweredHedges()
