@@ -8,6 +8,6 @@ Status: fixed. Found by an independent model's check of the fix of [39.1](39.1-l
 
 **Fix.** Beside a keep-alive stream, the narrow window halves until the incomplete requests can send at most 1 MiB, down to 128 bytes. No channel closed in those two cases and three others, one run each, and the slowest renewal took 1.6 s.
 
-**Cost.** In such a backlog, smaller requests take a further round trip (720 ms instead of 390 in one check), and a Txn shows less of its head to the gate. Above 8,192 requests the bound grows again.
+**Cost.** In such a backlog, smaller requests take a further round trip (720 ms instead of 390 in one check), and a Txn shows less of its head to the gate. Above 8,192 requests the bound grows again. [50.3](50.3-shared-link-starves-renewals.md) has since lowered it.
 
 **Test.** `TestNarrowWindowShrinksWithTheBacklogBesideRenewals` in `internal/api/transport`.

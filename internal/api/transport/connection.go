@@ -28,7 +28,7 @@ const (
 
 	streamWindowBytes = 256 << 10
 	// A connection's window grows from initialConnectionWindowBytes with the rate of its input. A renewal can wait behind all of it.
-	initialConnectionWindowBytes = 1 << 20
+	initialConnectionWindowBytes = 256 << 10
 	connectionWindowBytes        = 4 << 20
 
 	// drainPingTimeout limits the wait between the two GOAWAY frames of a drain.

@@ -12,8 +12,9 @@ const (
 	// narrowWindowBytes fits the reads and the usual writes, which thus need no further round trip.
 	narrowWindowBytes = 2 << 10
 	// Beside a keep-alive stream it halves, down to minNarrowWindowBytes, while the incomplete requests could send over maxNarrowInputBytes ahead of a renewal.
+	// That limit applies to each connection, and a client's connections to all members may share one slow link.
 	minNarrowWindowBytes = 128
-	maxNarrowInputBytes  = 1 << 20
+	maxNarrowInputBytes  = 384 << 10
 	// A connection has a backlog while its client has started minBacklogCount more requests than it has completed. With a
 	// keep-alive stream minRenewingBacklogCount suffice, because grpc-go sends one renewal for each frame of every other request.
 	minBacklogCount         = 32
@@ -207,11 +208,12 @@ func (c *Call) getRequestLength() int {
 	return length
 }
 
-// growConnectionWindow runs in each sweep. The window holds what the link carries in two sweeps and two round trips.
+// growConnectionWindow runs in each sweep. The window holds what the link carries in one sweep and two round trips.
 func (c *connection) growConnectionWindow() {
 	u := &c.uploads
 	u.lastInputBytes, u.inputBytes = u.inputBytes, 0
-	addedBytes := min(u.lastInputBytes*(2+c.getRoundTripSweeps()), connectionWindowBytes) - initialConnectionWindowBytes
+	windowBytes := float64(u.lastInputBytes) * (sweepInterval + 2*c.getRoundTrip()).Seconds() / sweepInterval.Seconds()
+	addedBytes := int(min(windowBytes, connectionWindowBytes)) - initialConnectionWindowBytes
 	if addedBytes > u.addedWindowBytes && c.phase < phaseClosing {
 		c.writeWindowUpdate(0, addedBytes-u.addedWindowBytes)
 		u.addedWindowBytes = addedBytes

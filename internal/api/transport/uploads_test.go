@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/nilvane/tailrace/internal/base/renewalpath"
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 )
 
 var errUploadRefused = status.Error(codes.ResourceExhausted, "refused")
@@ -66,22 +67,31 @@ func (c *rawClient) expectInitialWindow(expected uint32) {
 	}
 }
 
+// readFrameExceptConnectionWindow skips the updates of the connection's window, which follow the volume of the input.
+func (c *rawClient) readFrameExceptConnectionWindow() http2.Frame {
+	c.t.Helper()
+	for {
+		frame, err := c.ReadFrame()
+		require.NoError(c.t, err)
+		if header := frame.Header(); header.Type != http2.FrameWindowUpdate || header.StreamID != 0 {
+			return frame
+		}
+	}
+}
+
 func (c *rawClient) readWindowIncrement(streamID uint32) int {
 	c.t.Helper()
-	frame, err := c.ReadFrame()
-	require.NoError(c.t, err)
+	frame := c.readFrameExceptConnectionWindow()
 	require.Equal(c.t, http2.FrameWindowUpdate, frame.Header().Type)
 	require.Equal(c.t, streamID, frame.Header().StreamID)
 	return int(frame.(*http2.WindowUpdateFrame).Increment)
 }
 
-// expectNoFrame is expectIdle that does not skip the updates of windows.
+// expectNoFrame is expectIdle that does not skip the updates of streams' windows.
 func (c *rawClient) expectNoFrame() {
 	c.t.Helper()
 	c.check(c.WriteSettings())
-	frame, err := c.ReadFrame()
-	require.NoError(c.t, err)
-	require.Equal(c.t, http2.FrameSettings, frame.Header().Type)
+	require.Equal(c.t, http2.FrameSettings, c.readFrameExceptConnectionWindow().Header().Type)
 }
 
 func dialNarrowed(t *testing.T) (*fixture, *manualGate, *rawClient) {
@@ -266,9 +276,7 @@ func TestBacklogOfLargeUploadsThatHaveBegunPassesTheGate(t *testing.T) {
 	}
 	c.expectNoFrame()
 	gate.admitNext()
-	frame, err := c.ReadFrame()
-	require.NoError(t, err)
-	require.Greater(t, frame.(*http2.WindowUpdateFrame).Increment, uint32(uploadBytes-2*narrowWindowBytes))
+	require.Greater(t, c.readFrameExceptConnectionWindow().(*http2.WindowUpdateFrame).Increment, uint32(uploadBytes-2*narrowWindowBytes))
 }
 
 // nghttp2 sends no frame at a window of 0, not even an empty one that ends the stream.
@@ -317,4 +325,30 @@ func TestRequestWhoseHeadTheWindowHasShortenedIsAnUpload(t *testing.T) {
 		call := &Call{conn: c, method: &method{isUpload: func([]byte) bool { return false }}, input: request[:windowBytes]}
 		require.Equal(t, expected, call.isUpload())
 	}
+}
+
+// Bug 50.3. The connections of one client to three members share a link of 20 Mbit/s, and each has a third of 3,000 puts.
+func TestInputAheadOfRenewalFitsShareOfSlowLink(t *testing.T) {
+	const linkBytesPerSecond, memberCount, incompleteCount = 2_500_000, 3, 1000
+	f, _ := startGatedFixture(t)
+	// measureDelay returns the seconds for the input ahead of a renewal, after an upload that has grown the connection's window.
+	measureDelay := func(earlierBytesPerSecond float64) float64 {
+		c := &connection{server: f.server}
+		c.uploads.inputBytes = int(earlierBytesPerSecond * sweepInterval.Seconds())
+		c.growConnectionWindow()
+		c.uploads.hasRenewals, c.uploads.incompleteCount = true, incompleteCount
+		inputBytes := initialConnectionWindowBytes + c.uploads.addedWindowBytes + incompleteCount*c.uploads.selectNarrowWindow()
+		return float64(inputBytes) * memberCount / linkBytesPerSecond
+	}
+	require.Less(t, measureDelay(0), 0.75)
+	require.Less(t, measureDelay(linkBytesPerSecond), 1.25)
+	assert.Less(knownbug.ExpectFailure(t, "50.3"), measureDelay(10*linkBytesPerSecond), 1.25, "the link has slowed down")
+}
+
+func TestConnectionWindowGrowsWithRoundTripBelowOneSweep(t *testing.T) {
+	f, _ := startGatedFixture(t)
+	c := &connection{server: f.server}
+	c.probe.pathRoundTrip, c.uploads.inputBytes = sweepInterval/4, initialConnectionWindowBytes
+	c.growConnectionWindow()
+	require.Equal(t, initialConnectionWindowBytes/2, c.uploads.addedWindowBytes)
 }
