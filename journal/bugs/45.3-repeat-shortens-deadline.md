@@ -35,6 +35,10 @@ Closed channels of 300, unless noted, after 24 s of the fault. The builds ran si
 | GETs of 2 s | 3 | 10 | 29, 0, 0 | 0, 0, 0 |
 | GETs of 2 s | 1 | 7 | 58, 172, 143 | 0, 0, 0 |
 
+**An independent model's check did not repeat the first row.** With three members at 0.9-1.4 s, channels closed in 15 of 18 runs before (62 on average), in 22 of 41 after (21), and in 30 of 42 with the fix of
+[55.1](55.1-stale-latency-delays-failover.md) (35; side by side, 15 of 24 against 14 of 24). At 0.7-1.1 s both builds closed some in 4 of 22 runs. One member, and GETs of 2 s, passed all of its 8 runs.
+It also showed that the late expiries under **Cost** occur without this fix.
+
 | Attempt | Result |
 |---|---|
 | Count the TTL from the newest vacancy, which is safe | Responses of 3 s became rarer, but channels closed in 5 of 9 runs |
