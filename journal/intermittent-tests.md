@@ -15,7 +15,7 @@ on eight cores, at commits from `d9fa5e5c` to `6ea5a3e3`.
 | Tests under 0.05 s of `client` and `internal/proxy`, with `-test.cpu 2,32` | 600 each |
 | Tests under 0.4 s of most other packages, likewise | 30 to 200 each |
 | Property tests, whose seeds are random | 30 each |
-| With the race detector | 1 to 3 of 12 packages |
+| With the race detector | 1 to 3 of 13 packages |
 | On two cores: the root, `internal/api` and ten packages under `tests/` | 1 each |
 
 That is about 175,000 results. The repetitions cannot exclude a rate of 1% in a process test, and most of those had under 15 runs.
