@@ -10,7 +10,7 @@ Status: fixed for the reported case, and open for a smaller share of the link. F
 2. Two sweeps pass until the window narrows.
 3. The narrow window still admits 1 MiB.
 
-**Fix.** A connection's window starts at 256 KiB, and holds the input of one sweep and two round trips, instead of two sweeps. The narrow window admits 384 KiB.
+**Fix.** A connection's window starts at 256 KiB, and holds the input of one sweep and two round trips, instead of two sweeps, and since [57.1](57.1-window-stops-growing.md) at least that of 1.5 sweeps. The narrow window admits 384 KiB.
 
 Runs in which keep-alive channels closed, side by side on shared cores:
 

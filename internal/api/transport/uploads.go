@@ -209,10 +209,11 @@ func (c *Call) getRequestLength() int {
 }
 
 // growConnectionWindow runs in each sweep. The window holds what the link carries in one sweep and two round trips.
+// The round trip is the lowest one so far, so a minimum lets a full window grow after it has risen.
 func (c *connection) growConnectionWindow() {
 	u := &c.uploads
 	u.lastInputBytes, u.inputBytes = u.inputBytes, 0
-	windowBytes := float64(u.lastInputBytes) * (sweepInterval + 2*c.getRoundTrip()).Seconds() / sweepInterval.Seconds()
+	windowBytes := float64(u.lastInputBytes) * (sweepInterval + max(2*c.getRoundTrip(), sweepInterval/2)).Seconds() / sweepInterval.Seconds()
 	addedBytes := int(min(windowBytes, connectionWindowBytes)) - initialConnectionWindowBytes
 	if addedBytes > u.addedWindowBytes && c.phase < phaseClosing {
 		c.writeWindowUpdate(0, addedBytes-u.addedWindowBytes)

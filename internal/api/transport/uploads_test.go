@@ -341,14 +341,16 @@ func TestInputAheadOfRenewalFitsShareOfSlowLink(t *testing.T) {
 		return float64(inputBytes) * memberCount / linkBytesPerSecond
 	}
 	require.Less(t, measureDelay(0), 0.75)
-	require.Less(t, measureDelay(linkBytesPerSecond), 1.25)
-	assert.Less(knownbug.ExpectFailure(t, "50.3"), measureDelay(10*linkBytesPerSecond), 1.25, "the link has slowed down")
+	require.Less(t, measureDelay(linkBytesPerSecond), 1.5)
+	assert.Less(knownbug.ExpectFailure(t, "50.3"), measureDelay(10*linkBytesPerSecond), 1.5, "the link has slowed down")
 }
 
 func TestConnectionWindowGrowsWithRoundTripBelowOneSweep(t *testing.T) {
 	f, _ := startGatedFixture(t)
-	c := &connection{server: f.server}
-	c.probe.pathRoundTrip, c.uploads.inputBytes = sweepInterval/4, initialConnectionWindowBytes
-	c.growConnectionWindow()
-	require.Equal(t, initialConnectionWindowBytes/2, c.uploads.addedWindowBytes)
+	for lowestRoundTrip, expectedBytes := range map[time.Duration]int{0: initialConnectionWindowBytes / 2, sweepInterval * 3 / 8: initialConnectionWindowBytes * 3 / 4} {
+		c := &connection{server: f.server}
+		c.probe.pathRoundTrip, c.uploads.inputBytes = lowestRoundTrip, initialConnectionWindowBytes
+		c.growConnectionWindow()
+		require.Equal(t, expectedBytes, c.uploads.addedWindowBytes, "lowest round trip %v", lowestRoundTrip)
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/nilvane/tailrace/internal/testing/knownbug"
 	"github.com/nilvane/tailrace/internal/testing/simulation"
 )
 
@@ -16,6 +17,11 @@ func TestSeedsOfKnownBugs(t *testing.T) {
 			assert.NoError(t, simulation.RunSeed(seed, nil).Err)
 		})
 	}
+}
+
+func TestSeedWithOneWayCutsOfCappedLinksRecovers(t *testing.T) {
+	t.Parallel()
+	assert.NoError(knownbug.ExpectFailure(t, "56.3"), simulation.RunSeed(2_007_400_176, nil).Err)
 }
 
 // In this seed the store's date would step back while the process of a memory snapshot is paused.
