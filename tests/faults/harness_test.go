@@ -47,6 +47,8 @@ type fixture struct {
 	bucket   objectstore.Store
 	// proxy is nil unless the recorder also has a client of a proxy.
 	proxy *testcluster.Proxy
+	// expectedErrorLine, unless nil, matches the log lines that are the right report of the test's own fault.
+	expectedErrorLine *regexp.Regexp
 }
 
 func startFixture(t *testing.T, memberCount, requestRate int, workloads ...historycheck.Workload) *fixture {
@@ -162,7 +164,11 @@ func (f *fixture) checkHistory() {
 	f.t.Logf("\n%s%d restores", report, f.countRestores(f.Members...))
 	assert.NoError(f.t, report.Err())
 	for _, member := range f.Members {
-		assert.Empty(f.t, errorLine.FindAllString(member.ReadLog(), 3), member.Name)
+		log := member.ReadLog()
+		if f.expectedErrorLine != nil {
+			log = f.expectedErrorLine.ReplaceAllString(log, "")
+		}
+		assert.Empty(f.t, errorLine.FindAllString(log, 3), member.Name)
 	}
 	if f.t.Failed() {
 		file, err := os.CreateTemp("", "tailrace-history-*.json.gz")

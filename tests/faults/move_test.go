@@ -345,6 +345,8 @@ func TestMoveIsKilledAtEachStep(t *testing.T) {
 	// Without a seal, members serve, start and truncate in the source.
 	f.runFault(selectFaults(t, "wipe all members")[0])
 	f.waitForTruncation()
+	// Members report a sealed move that is unfinished for 10 s. How long this one is depends on the machine.
+	f.expectedErrorLine = regexp.MustCompile(`(?m)^\S+ level=ERROR msg="the cluster serves nothing until its move has finished" target=` + secondStoreURL + ` error="store prefix is the target of .*$`)
 	f.killMoveAfter("^PUT .*/dev/log/")
 	wiped := f.Members[0]
 	wiped.Wipe()
