@@ -21,6 +21,10 @@ Each was traced, and is in `TestSeedsOfFalseViolations`. The seeds of date jumps
 **Seed 8007400174 still fails,** as a TTL that is too high. A lease of 12 s is granted 0.7 s before the store refuses all writes for 15 s, and a member restarts meanwhile. That member lists no other yet, falls back on the lease clock, and reports 4 s.
 The checker counts the outage against the lease. By reading, no member's timer does, so the answer is still a lower bound. The simulation also omits `WaitForAge`, in which a real member would list the others again. The checker was not changed.
 
+An independent model's trace confirmed that: the lease outlived the answer by over 20 s.
+
+That check reviewed the corrections, and found none that hides a fault of safety. The exemption for low TTLs is slightly wider, and the test of deep buffers is weaker: 5 of 16 seeds miss its 5 s.
+
 ## Restored checks
 
 | Check | Now |

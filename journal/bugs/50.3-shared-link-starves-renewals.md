@@ -39,4 +39,6 @@ Beside a keep-alive stream the 2 KiB shrink above 192 waiting requests, instead 
 **Open.** The smaller the connection's share, the longer these inputs take, as with five members. HTTP/2 also cannot take back a connection's window, so one that grew on a faster link stays at up to 4 MiB:
 after six puts of 1 MB on the link without its cap, three earlier attempts lost all leases, and the final code none in its one run. Through the proxy, [50.4](50.4-proxy-backlog-starves-renewals.md) applies.
 
+An independent model's check (58.1) showed it on a steady 20 Mbit/s too, after 3 s of puts of 1 MB. Channels closed in 3 of 20 runs, against 1 of 16 before the fix of 57.1, and 3 of 3 with 0.4.
+
 **Tests.** `TestInputAheadOfRenewalFitsShareOfSlowLink`, whose last assertion is an expected failure, and `TestConnectionWindowGrowsWithRoundTripBelowOneSweep` in `internal/api/transport`.
