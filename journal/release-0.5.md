@@ -54,7 +54,7 @@ Every other entry of 0.4's list is unchanged. 12.13 is settled for new moves onl
 | The second fixes of leases and uploads | 45.1*, 45.2 (P1), 45.4* (P1; outside a backlog) | **45.3** (P1), reduced |
 | The fixes of disks and store connections | By undoing its cause, 47.1* (P1) | |
 | The last fixes of clients, leases, uploads and the log | 48.1* (P1), 48.2* (P1) | |
-| CI | 53.1 | |
+| CI | 53.1, 53.2 | |
 | The core: ten members, with every mechanism and fault in one record | None found | |
 | Clients, leases and uploads again | 50.1 (P1), 50.2 (P1), 50.6 | **50.3** (P1, reduced; also 58.1), **50.4** (P1), 50.5 |
 | The operator's tools again; the data of every release | 51.2; 51.3, 51.4, 51.5 (documents only) | 51.1* |
@@ -69,7 +69,7 @@ Every other entry of 0.4's list is unchanged. 12.13 is settled for new moves onl
 
 ## The release's checks
 
-The product's code last changed in 7547e124.
+After 7547e124 only one error message of `move` changed (53.2), and these checks did not run again.
 
 | Check | Commit | Result |
 |---|---|---|

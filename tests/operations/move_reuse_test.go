@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -62,7 +63,8 @@ func TestMoveSealsNothingDuringDeletionOfTarget(t *testing.T) {
 
 // TestSealedMoveRefusesLeftoverSeals has the objects of a move of release 0.4, which took log stores that the cluster had left.
 func TestSealedMoveRefusesLeftoverSeals(t *testing.T) {
-	for name, entryCount := range map[string]int{"below the new seal": 2 * logformat.ClaimWindow, "above the new seal": 0} {
+	const lateEntriesCase = "among entries that follow the decision"
+	for name, entryCount := range map[string]int{"below the new seal": 2 * logformat.ClaimWindow, "above the new seal": 0, lateEntriesCase: 0} {
 		t.Run(name, func(t *testing.T) {
 			logFlag := formatLogFlag(logURLA, logURLB)
 			f := startMoveFixture(t, logFlag)
@@ -75,8 +77,9 @@ func TestSealedMoveRefusesLeftoverSeals(t *testing.T) {
 				f.putKeys(entryCount, "value")
 				f.member.Kill()
 			}
-			origin := testassert.RequireOK(cluster.Load(t.Context(), f.store.Open(t, targetURL)))(t).Origin
-			moveBack := formatMove(targetURL, sourceURL, logFlag)
+			source := f.store.Open(t, targetURL)
+			identity := testassert.RequireOK(cluster.Load(t.Context(), source))(t)
+			origin, moveBack := identity.Origin, formatMove(targetURL, sourceURL, logFlag)
 			// Release 0.4 wrote no empty entries, and this one writes none in a full source.
 			require.Contains(t, f.requireFailure(append(moveBack, f.startGateway(func(request *http.Request) int {
 				switch {
@@ -84,6 +87,11 @@ func TestSealedMoveRefusesLeftoverSeals(t *testing.T) {
 					return http.StatusForbidden
 				case isPutBelow(request, targetURL, logformat.KeyPrefix) && len(f.listKeys(targetURL, cluster.MoveKey)) == 0:
 					return http.StatusInsufficientStorage
+				case isPutBelow(request, targetURL, cluster.MoveKey) && name == lateEntriesCase:
+					for position := origin.SealPosition; position <= origin.SealPosition+1; position++ {
+						entry := logformat.EncodeEntry(logformat.Entry{Position: position, Timestamp: time.Now().UnixMilli()}, identity.ClusterID)
+						assert.NoError(t, source.Put(t.Context(), logformat.FormatKey(position), entry))
+					}
 				}
 				return 0
 			}))...), "the source may be sealed")

@@ -355,6 +355,10 @@ func (p *Plan) cutOver(ctx context.Context, move cluster.Move, reservation clust
 	p.sealed.enterSection()
 	p.sealedAt = time.Now()
 	if err := log.sealAndCopy(ctx, move); err != nil {
+		// A repeated command can meet a leftover object while it copies the last entries.
+		if _, end := log.getOriginWindow(); p.Source.SealPosition != 0 && p.Source.SealPosition <= end {
+			err = log.addOriginAdvice(err)
+		}
 		return identity, err
 	}
 	if p.Source.SealPosition != 0 { // The seal may be that of release 0.4.
